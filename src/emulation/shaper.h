@@ -6,10 +6,6 @@
 
 namespace suvi {
 
-// Wake-ups are rounded to whole nanoseconds, and two batches of a switch are at least one apart. So
-// even a driver that is never late must let a link run this far ahead to keep it busy.
-inline constexpr Duration kRoundingMargin{2};
-
 // A token bucket for one direction of a link that is served in batches.
 //
 // It holds two batch intervals of bytes. A link also gets back what a late batch kept it from
@@ -34,9 +30,9 @@ class Shaper {
     idle_time_ = std::min(idle_time_ + elapsed, batch_interval);
   }
 
-  // For a driver that is never late: the link sends a record when the previous one has ended.
-  void RefillExactly(Rate rate, Duration elapsed) {
-    budget_ = std::min(budget_ + rate.GetBytesIn(elapsed), 1 + rate.GetBytesIn(kRoundingMargin));
+  // For a driver that is never late by more than `lead_time`.
+  void RefillExactly(Rate rate, Duration elapsed, Duration lead_time) {
+    budget_ = std::min(budget_ + rate.GetBytesIn(elapsed), 1 + rate.GetBytesIn(lead_time));
   }
 
   // Returns the bytes that were charged. Probes are sent even without budget, so the debt has a

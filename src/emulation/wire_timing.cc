@@ -1,5 +1,7 @@
 #include "emulation/wire_timing.h"
 
+#include "emulation/ideal_driver.h"
+
 namespace suvi {
 namespace {
 
@@ -14,6 +16,8 @@ WireTiming::WireTiming(const SwitchConfig& config, SharedState state)
     : config_(config),
       state_(state),
       max_lead_time_(kMaxLeadPeriods * config.probe_period()),
+      ideal_lead_time_(GetIdealBatchSpacing(config) + kRoundingMargin),
+      input_lookahead_(ideal_lead_time_),
       links_(config.ports.size()),
       hosts_(config.host_ports.size()) {}
 
@@ -31,7 +35,7 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits&
     LinkOutput& link = links_[port];
     const Rate rate = GetLinkRate(port);
     if (config_.is_driver_ideal) {
-      link.shaper.RefillExactly(rate, elapsed);
+      link.shaper.RefillExactly(rate, elapsed, ideal_lead_time_);
     } else {
       link.shaper.Refill(rate, elapsed, limits, std::min(link.spacing, limits.probe_period));
     }

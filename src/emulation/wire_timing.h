@@ -100,10 +100,12 @@ class WireTiming {
   SharedState state_;
   // How far ahead the ready time of a record in this switch can be.
   Duration max_lead_time_;
+  // See emulation/ideal_driver.h.
+  Duration ideal_lead_time_;
   TimePoint now_;
   // A socket does not tell when a frame was written, so its serialization starts when it is read.
   // To keep a host link busy until the next batch, the switch reads this far ahead.
-  Duration input_lookahead_ = kRoundingMargin;
+  Duration input_lookahead_;
   std::vector<LinkOutput> links_;
   std::vector<HostLink> hosts_;
   DelayLine held_records_;

@@ -17,25 +17,25 @@ FlowletTable::FlowletTable(size_t entry_count)
   Rehash(static_cast<int>(std::bit_width(set_count_ - 1)), 0);
 }
 
-void FlowletTable::Rehash(int index_shift, uint64_t now_us) {
+void FlowletTable::Rehash(int index_shift, uint64_t now_tick) {
   index_shift_ = index_shift;
   const std::vector<Set> old_sets =
       std::exchange(sets_, std::vector<Set>(GetSetIndex(UINT32_MAX) + 1));
   for (const Set& set : old_sets) {
     for (const Flowlet& entry : set.entries) {
-      if (entry.expiry_us > now_us) *Find(entry.flow_hash, now_us).entry = entry;
+      if (entry.expiry_tick > now_tick) *Find(entry.flow_hash, now_tick).entry = entry;
     }
   }
 }
 
-size_t FlowletTable::Compact(uint64_t now_us) {
+size_t FlowletTable::Compact(uint64_t now_tick) {
   size_t live_count = 0;
   for (const Set& set : sets_) {
     live_count += std::ranges::count_if(
-        set.entries, [&](const Flowlet& entry) { return entry.expiry_us > now_us; });
+        set.entries, [&](const Flowlet& entry) { return entry.expiry_tick > now_tick; });
   }
   if (sets_.size() > 1 && sets_.size() * way_count_ > live_count * kMaxEntriesPerLiveEntry) {
-    Rehash(index_shift_ + 1, now_us);
+    Rehash(index_shift_ + 1, now_tick);
   }
   return live_count;
 }

@@ -9,8 +9,8 @@
 namespace suvi {
 
 struct Flowlet {
-  // The entry is live until then, in microseconds of the switch's time.
-  uint64_t expiry_us : 48;
+  // The entry is live until then, in the ticks of its HopSelector.
+  uint64_t expiry_tick : 48;
   // The parity of the epoch of its latest packet at the ingress ToR.
   uint64_t epoch : 1;
   uint64_t id : 8;
@@ -38,23 +38,23 @@ class FlowletTable {
 
   explicit FlowletTable(size_t entry_count);
 
-  [[nodiscard]] Lookup Find(uint32_t flow_hash, uint64_t now_us) {
+  [[nodiscard]] Lookup Find(uint32_t flow_hash, uint64_t now_tick) {
     while (true) {
       Flowlet* free_entry = nullptr;
       for (Flowlet& entry : std::span(sets_[GetSetIndex(flow_hash)].entries).first(way_count_)) {
-        const bool is_live = entry.expiry_us > now_us;
+        const bool is_live = entry.expiry_tick > now_tick;
         if (is_live && entry.flow_hash == flow_hash) return {&entry, true};
         if (!is_live && free_entry == nullptr) free_entry = &entry;
       }
       if (free_entry != nullptr || index_shift_ == 0) return {free_entry, false};
-      Rehash(index_shift_ - 1, now_us);
+      Rehash(index_shift_ - 1, now_tick);
     }
   }
 
   void PrefetchSet(uint32_t flow_hash) const { PrefetchObject(sets_[GetSetIndex(flow_hash)]); }
 
   // Halves the storage if it is nearly empty, and returns the number of live entries.
-  size_t Compact(uint64_t now_us);
+  size_t Compact(uint64_t now_tick);
 
  private:
   // Two cache lines. A table that is a tenth full then finds a set full once in 500,000 lookups.
@@ -67,7 +67,7 @@ class FlowletTable {
   [[nodiscard]] size_t GetSetIndex(uint32_t flow_hash) const {
     return flow_hash * set_count_ >> (32 + index_shift_);
   }
-  void Rehash(int index_shift, uint64_t now_us);
+  void Rehash(int index_shift, uint64_t now_tick);
 
   size_t way_count_;
   uint64_t set_count_;

@@ -90,8 +90,8 @@ struct MachineModel {
   std::optional<UnderlayLimits> underlay_limits;
 };
 
-// Returns the model without any machine: only the topology's links take time. Every switch and host
-// reacts at the exact instant of an event, and batch_interval must be zero.
+// Returns the model without any machine: only the topology's links take time. batch_interval must
+// be zero; see emulation/ideal_driver.h.
 MachineModel MakeNetworkModel();
 
 // Returns for how long a stall or a delay that began under `model` can last.

@@ -59,7 +59,11 @@ SimulatedFabric::SimulatedFabric(Topology topology, MachineModel model, uint64_t
   // Processes start over one period, so that their probe timers have different phases.
   std::vector<std::pair<TimePoint, SwitchId>> starts;
   for (const SimulatedSwitch& process : switches_) {
-    starts.emplace_back(now_ + Duration(random() % probe_period().count()), process.config().id);
+    // In the network model, a seed gives the same phases at every scale of time.
+    const Duration offset =
+        model_.is_ideal ? std::chrono::floor<Duration>(probe_period() * random.DrawFraction())
+                        : Duration(random() % probe_period().count());
+    starts.emplace_back(now_ + offset, process.config().id);
   }
   std::sort(starts.begin(), starts.end());
   for (const auto& [time, id] : starts) {

@@ -7,7 +7,7 @@
 // With a machine, a round lasts MachineModel::datagram_latency. A switch runs at most one batch in
 // it, and the hosts that are due run at its last instant. With a CpuModel it is a single instant.
 // In the network model a round lasts the shortest link delay, and each switch and its hosts handle
-// all their events in it at the exact times.
+// all their events in it in order of time.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// The rounds of the network model, in which every event happens at its exact time.
+// The rounds of the network model, in which no event waits for the end of its round.
 #include <algorithm>
 
 #include "lab/sim/simulated_fabric.h"

@@ -8,6 +8,7 @@
 #include "core/custody/custody_layout.h"
 #include "core/runtime/switch_limits.h"
 #include "core/wire/ipv4.h"
+#include "emulation/ideal_driver.h"
 
 namespace suvi {
 namespace {
@@ -17,6 +18,9 @@ constexpr size_t kStockSocketBufferBytes = 212'992;
 
 // Wake-ups within the batching budget are few, so they seldom wait for a core.
 constexpr int kIdleJitterDivisor = 16;
+
+// In the network model, this many batches can follow each other at once.
+constexpr int kIdealBurstCount = 8;
 
 // Unwinds the core, none of whose destructors writes to custody memory or to the counters.
 struct ProcessKilled : std::exception {};
@@ -117,6 +121,7 @@ void SimulatedSwitch::CreateCore(TimePoint now, InheritedState inherited_state) 
                                          inherited_state, &heartbeat_->state());
   });
   deadline_ = earliest_batch_time_ = now;
+  ideal_spacing_ = GetIdealBatchSpacing(config_);
 }
 
 void SimulatedSwitch::Kill() {
@@ -196,10 +201,13 @@ void SimulatedSwitch::Receive(DatagramTrain train) {
 std::shared_ptr<SimulatedConnection> SimulatedSwitch::AcceptConnection(HostPortIndex port) {
   if (port >= host_ports_.size()) return nullptr;
   host_ports_[port].has_new_connection = true;
-  // Without a socket buffer, a paused host holds one frame, and chooses the next when it may send.
-  const size_t frame_size = kLengthPrefixSize + kEthernetHeaderSize + config_.settings.host_mtu;
+  // Without a socket buffer, a paused host holds about one frame, and chooses the next when it may
+  // send.
+  const auto ideal_size =
+      static_cast<size_t>(kLengthPrefixSize + kEthernetHeaderSize + config_.settings.host_mtu +
+                          2 * GetIdealLeadSize(config_.settings));
   return host_ports_[port].connections.emplace_back(std::make_shared<SimulatedConnection>(
-      model_.is_ideal ? frame_size : model_.stream_buffer_bytes, model_.stream_buffer_bytes));
+      model_.is_ideal ? ideal_size : model_.stream_buffer_bytes, model_.stream_buffer_bytes));
 }
 
 void SimulatedSwitch::NoticeHostActivity(HostPortIndex port, TimePoint now) {
@@ -311,7 +319,9 @@ void SimulatedSwitch::RunCoreBatch(TimePoint now) {
   for (size_t port = 0; port < host_ports_.size(); ++port) NoticeHostActivity(port, now);
   // Virtual time must advance even if batch_interval is zero.
   if (model_.is_ideal) {
-    earliest_batch_time_ = now + Duration(1);
+    // A token bucket, so that the few events of a lone flow do not wait.
+    paced_time_ = std::max(paced_time_, now - kIdealBurstCount * ideal_spacing_) + ideal_spacing_;
+    earliest_batch_time_ = std::clamp(paced_time_, now + Duration(1), now + ideal_spacing_);
     return;
   }
   earliest_batch_time_ = std::max(core_->scheduler().GetEarliestTime() - clock_offset_,

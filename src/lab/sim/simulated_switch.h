@@ -170,6 +170,9 @@ class SimulatedSwitch : private SwitchOutput {
   TimePoint now_;
   TimePoint deadline_;
   TimePoint earliest_batch_time_;
+  // In the network model; see emulation/ideal_driver.h.
+  Duration ideal_spacing_{};
+  TimePoint paced_time_;
   Duration wake_jitter_{};
   Duration stall_duration_{};
   TimePoint stall_end_time_;

@@ -1,6 +1,7 @@
 #include "lab/sim/traffic_driver.h"
 
 #include "core/wire/ipv4.h"
+#include "emulation/ideal_driver.h"
 
 namespace suvi {
 namespace {
@@ -9,6 +10,7 @@ TrafficOptions MakeOptions(SimulatedFabric& fabric, uint64_t run_id) {
   TrafficOptions options;
   options.start_time = fabric.now();
   options.run_id = run_id;
+  if (fabric.model().is_ideal) options.lead_size = GetIdealLeadSize(fabric.topology().settings);
   options.wake_host = [&fabric](HostIndex host) { fabric.WakeHost(host); };
   options.find_custody_status = [&fabric](RackId rack) {
     return &fabric.switches()[rack].shared_state().counters().custody_status;

@@ -20,7 +20,7 @@ class TrafficHost::Implementation {
         link_rate_(GetHostLinkRate(context.topology, index)),
         lead_time_(std::max(
             context.options.lead_batch_count * context.topology.settings.batch_interval.value(),
-            kMinLeadTime)),
+            link_rate_.GetTransferTime(context.options.lead_size) + kMinLeadTime)),
         bucket_arrivals_(context.records.bucket_arrivals[context.codec.GetRack(index)]),
         sender_(context, index, notices_),
         receiver_(context, index, notices_) {

@@ -23,6 +23,8 @@ struct TrafficOptions {
   uint32_t local_machine = 0;
   // Hosts run this many configured batch intervals ahead of their links.
   int64_t lead_batch_count = 1;
+  // And at least by the transfer time of this many bytes.
+  double lead_size = 0;
   // The last scheduled repair. Until then, a silent machine may only be cut off.
   Duration last_repair_time{};
   // Called when a dependency ends, with a host whose deadline may have moved earlier. It runs

@@ -28,7 +28,7 @@ TEST(HashToHopTest, SwitchesChooseUniformlyAndIndependently) {
 
 TEST(FlowletTableTest, NeverEvictsLiveEntry) {
   FlowletTable table(1);
-  *table.Find(1, 10).entry = {.expiry_us = 20, .flow_hash = 1};
+  *table.Find(1, 10).entry = {.expiry_tick = 20, .flow_hash = 1};
   EXPECT_TRUE(table.Find(1, 19).is_live);
   EXPECT_EQ(table.Find(2, 19).entry, nullptr);
   EXPECT_EQ(table.Compact(19), 1);
@@ -43,19 +43,19 @@ TEST(FlowletTableTest, MatchesFixedSetsWhileStorageGrowsAndShrinks) {
   // By set: the expiry times of its flows.
   std::array<std::map<uint32_t, uint64_t>, kSetCount> expected_sets;
   Random random(1);
-  for (uint64_t now_us = 1; now_us < 100'000; ++now_us) {
+  for (uint64_t now_tick = 1; now_tick < 100'000; ++now_tick) {
     const auto flow_hash = static_cast<uint32_t>(MixBits(random.DrawBelow(1000)));
     auto& expected_set = expected_sets[flow_hash * kSetCount >> 32];
-    std::erase_if(expected_set, [&](const auto& flow) { return flow.second <= now_us; });
-    if (now_us % 50 == 0) table.Compact(now_us);
+    std::erase_if(expected_set, [&](const auto& flow) { return flow.second <= now_tick; });
+    if (now_tick % 50 == 0) table.Compact(now_tick);
 
-    const auto [entry, is_live] = table.Find(flow_hash, now_us);
+    const auto [entry, is_live] = table.Find(flow_hash, now_tick);
     ASSERT_EQ(is_live, expected_set.contains(flow_hash));
     ASSERT_EQ(entry != nullptr, is_live || expected_set.size() < kWayCount);
     if (entry == nullptr) continue;
-    const bool is_busy = now_us / 5000 % 2 == 0;
-    expected_set[flow_hash] = now_us + (is_busy ? 400 : 3);
-    *entry = {.expiry_us = expected_set[flow_hash], .flow_hash = flow_hash};
+    const bool is_busy = now_tick / 5000 % 2 == 0;
+    expected_set[flow_hash] = now_tick + (is_busy ? 400 : 3);
+    *entry = {.expiry_tick = expected_set[flow_hash], .flow_hash = flow_hash};
   }
 }
 

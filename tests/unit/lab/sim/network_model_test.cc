@@ -71,6 +71,26 @@ TEST(NetworkModelTest, TimesScaleWithRateAndDelay) {
   EXPECT_NEAR(measure_step_s(1) / measure_step_s(1000), 1, 0.03);
 }
 
+// At this rate of the flow, its packets are 400 ns apart.
+TEST(NetworkModelTest, FlowletGapBelowAMicrosecondEndsFlowlets) {
+  constexpr size_t kPacketCount = 100;
+  const auto count_flowlets = [](Duration gap) {
+    Topology topology = BuildNetwork(400e9, 100ns);
+    topology.settings.policy = PolicyKind::kLetflow;
+    topology.settings.flowlet_gap = gap;
+    FlowTable flows;
+    flows.AddFlow({.start = 50ms,
+                   .size_bytes = kPacketCount * kDefaultPacketBytes,
+                   .rate_bps = 28e9,
+                   .destination = 4});
+    TestFabric fabric(topology, MakeNetworkModel());
+    return fabric.Simulate(flows).run.evidence.fabric.totals.ingress_flowlets;
+  };
+  // The completion notice is a flowlet too.
+  EXPECT_EQ(count_flowlets(350ns), kPacketCount + 1);
+  EXPECT_EQ(count_flowlets(450ns), 2);
+}
+
 TEST(NetworkModelTest, ResultDoesNotDependOnTheThreadCount) {
   const Topology topology = ResolveSimulatedTopology(
       BuildClos({4, 4, 2, 2, 2, Rate::FromBitsPerSecond(10e9), {}, {}, 10us}), MakeNetworkModel());
