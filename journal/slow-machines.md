@@ -43,7 +43,7 @@ the median. The delays also do not react to load, whereas the real ones grew wit
 ## The reference shape behind the delays
 
 These runs predate the fixes of balance under jitter. `bench/underlay_delay.py` simulates the reference shape on 96 machines, with 11 ms probes,
-[heavy-tailed delays](../docs/simulation.md#slow-machines-and-networks) and a permutation at 55% load for 4 s. Each run takes
+[heavy-tailed delays](../docs/simulation.md#the-machine-model) and a permutation at 55% load for 4 s. Each run takes
 about 7 minutes and 4 GB; `--pods 4 --duration-s 6` takes half a minute.
 
 | Seed 1, simulated | Sessions reset without a restart | Bytes resent | Faults judged | Slowest failover | Broken promises |
