@@ -170,8 +170,6 @@ struct PortCommits {
   DoubleBuffer<TapRemovalCommit> tap_removal;
   // The TAP device's rx_packets after the last write that is in finished_frames.
   Counter tap_write_count;
-  // By queue of the TAP device: a lower bound on the frames that have left it.
-  std::array<Counter, 16> tap_dequeued_counts;
   // An upper bound on the packets that the connected stream client has yet to read.
   Counter unread_packet_count;
   // The holders' ids of the connections to which `stream` and unread_packet_count belong.

@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import fcntl
+import random
 import socket
 import struct
 import subprocess
@@ -100,22 +101,69 @@ def test_reads_and_writes_are_exact_across_kills_of_saturated_tors(make_fabric) 
     assert_no_loss_is_counted(fabric)
 
 
+def start_fabric_with_prefixes(make_fabric: Callable[[], Fabric], **graph: object) -> Fabric:
+    """Host 0 sends. Its neighbor has all of 10.1.0.0/16, and host 2 in another rack 10.2.0.0/16."""
+    fabric = start_graph(make_fabric(), switches=SWITCHES | {"tor-0": 2}, **graph, hosts=[
+        {"host": host, "prefixes": [f"10.{host}.0.0/16"]} for host in (1, 2)])
+    add_namespaces(fabric, 0, 1, 2)
+    for host in (1, 2):
+        run_ip(get_namespace(fabric, host), f"route add local 10.{host}.0.0/16 dev lo")
+    return fabric
+
+
 @REQUIRES_BACKPRESSURE
-def test_paused_queue_delays_no_other_destination_or_protocol(make_fabric) -> None:
-    fabric = start_graph(make_fabric(), switches=SWITCHES | {"tor-0": 2},
-                         defaults={"link_rate": "1Mbit", "host_link_rate": "100Mbit"},
-                         settings={"ingress_buffer": "16"})
-    _, neighbor_address, slow_address = add_namespaces(fabric, 0, 1, 2)
+def test_slow_destination_delays_no_other_destination_or_protocol(make_fabric) -> None:
+    fabric = start_fabric_with_prefixes(
+        make_fabric, defaults={"link_rate": "1Mbit", "host_link_rate": "100Mbit"},
+        settings={"ingress_buffer": "16"})
     namespace = get_namespace(fabric, 0)
-    with (open_socket(namespace) as sender, open_udp_socket(get_namespace(fabric, 2)),
+    with (open_udp_socket(get_namespace(fabric, 2)),
           open_udp_socket(get_namespace(fabric, 1)) as receiver):
         # The uplinks need 2 minutes for them.
-        send_numbers(sender, slow_address, range(20_000))
-        send_numbers(sender, neighbor_address, range(1000))
-        assert receive_numbers(receiver, 1000) == list(range(1000))
-        ping(fabric, 0, slow_address)
+        for _ in range(50):
+            with open_socket(namespace) as sender:
+                send_numbers(sender, "10.2.0.1", range(400))
+        with open_socket(namespace) as sender:
+            for index in range(26):
+                send_numbers(sender, f"10.1.0.{1 + index}", range(40))
+                assert receive_numbers(receiver, 40) == list(range(40))
+        ping(fabric, 0, "10.2.0.1")
         assert read_qdiscs(namespace)["root"]["qlen"] > 0
     assert_no_loss_is_counted(fabric)
+
+
+@pytest.mark.parametrize("kill_count", [0, 4])
+def test_flows_stay_in_order_while_their_destinations_change_queues(make_fabric,
+                                                                    kill_count: int) -> None:
+    fabric = start_fabric_with_prefixes(make_fabric, defaults={"link_rate": "200Mbit"})
+    namespace = get_namespace(fabric, 0)
+    thread_count, destination_count, burst_count = 4, 20, 300
+
+    def send_bursts(seed: int) -> int:
+        """A datagram's number is its position in the thread, above its flow's index."""
+        generator, position = random.Random(seed), 0
+        with open_blocking_socket(namespace) as sender:
+            for _ in range(burst_count):
+                index = generator.randrange(destination_count)
+                for position in range(position + 1, position + generator.choice((2, 3, 40))):
+                    send_numbers(sender, f"10.1.0.{1 + index}",
+                                 [position << 8 | seed * destination_count + index],
+                                 size=generator.choice((4, 1400, 3000)))
+                time.sleep(generator.uniform(0, 0.008))
+        return position
+
+    with (open_udp_socket(get_namespace(fabric, 1)) as receiver,
+          concurrent.futures.ThreadPoolExecutor(thread_count) as pool):
+        counts = pool.map(send_bursts, range(thread_count))
+        for _ in range(kill_count):
+            time.sleep(0.2)
+            fabric.run("fault", "restart", "tor-0")
+        count = sum(counts)
+        numbers = receive_numbers(receiver, count)
+    assert len(numbers) == count
+    for flow in range(thread_count * destination_count):
+        flow_numbers = [number for number in numbers if number & 255 == flow]
+        assert flow_numbers == sorted(set(flow_numbers))
 
 
 def test_hosts_of_any_network_get_different_queues(make_fabric) -> None:

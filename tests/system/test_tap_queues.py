@@ -173,12 +173,14 @@ def test_udp_flows_with_one_destination_use_several_queues(fabric: Fabric) -> No
 
 @pytest.mark.parametrize("destination_count", [13, pytest.param(17, marks=pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="protocols other than TCP share 13 queues"))])
-def test_udp_flows_with_different_destinations_use_different_queues(
+def test_waiting_udp_flows_with_different_destinations_use_different_queues(
         fabric: Fabric, destination_count: int) -> None:
     add_namespaces(fabric, 0)
+    fabric.run("fault", "pause", "tor-0-0")
     with open_socket(get_namespace(fabric, 0)) as sender:
+        # All these addresses have the same first choice.
         for index in range(destination_count):
-            send_numbers(sender, f"10.7.1.{2 + index}", [0])
+            send_numbers(sender, f"10.7.1.{2 + 13 * index}", [0])
     assert len(list_used_queues(get_namespace(fabric, 0))) == destination_count
 
 

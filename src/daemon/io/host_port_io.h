@@ -35,7 +35,7 @@ class HostPortIo {
   [[nodiscard]] virtual bool HasBufferedFrame() const = 0;
   // For a stream port: the bytes that it has read from the host, and the core has not taken.
   [[nodiscard]] virtual size_t GetBufferedSize() const { return 0; }
-  // True if the queues of a TAP device have frames. Only ReadFrame moves them to the port.
+  // True if the queues of a TAP device may have frames. Only ReadFrame moves them to the port.
   [[nodiscard]] virtual bool HasDeviceInput() const { return false; }
   // Returns the next frame, valid until the next call. The work in one batch is bounded.
   virtual std::optional<Bytes> ReadFrame() = 0;

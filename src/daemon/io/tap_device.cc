@@ -18,8 +18,8 @@
 #include "daemon/io/offload_headers.h"
 #include "daemon/io/permanent_neighbors.h"
 #include "daemon/io/route_socket.h"
-#include "daemon/io/tap_programs.h"
 #include "daemon/io/tap_qdiscs.h"
+#include "daemon/io/tap_steering.h"
 
 namespace suvi {
 namespace {
@@ -201,7 +201,9 @@ void AttachOtherQueues(const std::string& device_name, TapDevice& device) {
 }
 
 // A program that still runs in the namespace would keep it, the device and its counter alive.
-void DeleteNamespaceDevice(const TapRecord& record) {
+void DeleteNamespaceDevice(TapRecord record) {
+  // The user may have removed the fabric's name of their namespace.
+  if (record.is_attached() && !HasNamespace(record)) record.namespace_name = record.attached_path;
   const DeviceLocation location = FindRecordedDevice(record);
   if (!location.namespace_file.is_open()) return;
   const NamespaceScope scope(location.namespace_file);
@@ -216,7 +218,7 @@ void RestoreUserDevice(const TapRecord& record) {
   const NamespaceScope scope(location.namespace_file);
   const std::optional<std::string> name = FindName(location.index);
   if (!name) return;
-  if (FindIndex(record.device_alias) != 0) WaitForLastClose(location.index);
+  WaitForLastClose(location.index);
   try {
     // A later user that reads frames without a VirtioHeader would get unfinished checksums.
     const FileDescriptor queue = AttachQueue(*name, 0);

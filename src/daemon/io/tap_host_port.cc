@@ -102,6 +102,7 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
       device_->counter = std::move(device_->queues.back());
       device_->queues.pop_back();
     }
+    taken_frames_ = TakenFrameLog(device_->counter);
     DeviceLocation location = std::move(state.device_location);
     if (location.index == 0 && device_->properties.creation_id == record.creation_id) {
       location = FindRecordedDevice(record);
@@ -120,8 +121,7 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
         return owner ? addresses.GetHostIndex(*owner) : addresses.host_count();
       });
   if (!device_) return;
-  reader_.emplace(device_->queues, GetReadLimits(config, rate_, device_->properties), *input_,
-                  storage.port_commits());
+  reader_.emplace(device_->queues, GetReadLimits(config, rate_, device_->properties), *input_);
   OpenAccount(state);
 }
 
@@ -189,6 +189,7 @@ void TapHostPort::BeginClose() {
     std::future<DeviceLocation> new_location;
   };
   reader_.reset();
+  taken_frames_ = TakenFrameLog(FileDescriptor());
   // If std::async cannot create a thread, it needs the function a second time.
   const auto shared_resources = std::make_shared<Resources>(
       Resources{std::move(device_), std::move(monitor_), std::move(new_location_)});
@@ -237,9 +238,11 @@ void TapHostPort::CountKernelDrops() {
       monitor_->drop_reader.PollStatistics(std::exchange(needs_drop_check_, false));
   // They can be of another device with the same index.
   ReadDeviceChanges();
-  if (statistics && !changes_.has_left) {
-    needs_drop_check_ = loss_account_->Update(*statistics, !HasRingInput(device_->queues));
-  }
+  if (!statistics || changes_.has_left) return;
+  needs_drop_check_ = loss_account_->Update(*statistics, !HasRingInput(device_->queues));
+  if (needs_drop_check_ || !statistics->sent_counts) return;
+  needs_drop_check_ = !input_->empty();
+  if (input_->empty()) taken_frames_.Settle(*statistics->sent_counts);
 }
 
 void TapHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
@@ -329,22 +332,17 @@ void TapHostPort::ReadDevice() {
 }
 
 bool TapHostPort::HasDeviceInput() const {
-  if (!device_) return false;
   // A ring can be empty while its qdisc is not.
-  const SentFrameCounts counts = ReadFrameCounter(device_->counter).value_or(SentFrameCounts());
-  const auto has_left = [](const Counter& dequeued_count, uint64_t entered_count) {
-    return dequeued_count.Get() >= entered_count;
-  };
-  return HasRingInput(device_->queues) ||
-         !std::ranges::equal(storage_.port_commits().tap_dequeued_counts, counts.entered_counts,
-                             has_left);
+  return device_ && (taken_frames_.HasPendingFrames() || HasRingInput(device_->queues));
 }
 
 std::optional<Bytes> TapHostPort::ReadFrame() {
+  taken_frames_.Flush();
   ReadDevice();
   const std::optional<Bytes> frame =
       input_->Pop(batch_time_, std::max(link_time_, earliest_input_time_));
   if (!frame) return std::nullopt;
+  if (reader_) taken_frames_.Add(reader_->GetLastQueueIndex(), *frame);
   is_input_stale_ = input_->last_push_time() < connection_time_ ||
                     (monitor_ && monitor_->watch.HasFormerSource(*frame));
   link_time_ = std::max(link_time_, input_time()) + rate_.GetTransferTime(frame->size());

@@ -9,6 +9,7 @@
 #include "daemon/io/namespace_watch.h"
 #include "daemon/io/tap_loss_account.h"
 #include "daemon/io/tap_queue_reader.h"
+#include "daemon/io/tap_steering.h"
 
 namespace suvi {
 
@@ -43,6 +44,7 @@ class TapHostPort final : public HostPortIo {
   }
   [[nodiscard]] bool HasDeviceInput() const override;
   std::optional<Bytes> ReadFrame() override;
+  void FinishReading() override { taken_frames_.Flush(); }
   [[nodiscard]] TimePoint input_time() const override {
     return std::max(input_->last_push_time(), earliest_input_time_);
   }
@@ -106,6 +108,7 @@ class TapHostPort final : public HostPortIo {
   // Constructed last: if a reload fails, the earlier port goes on with the same storage.
   std::unique_ptr<TapInputQueue> input_;
   std::optional<TapQueueReader> reader_;
+  TakenFrameLog taken_frames_{FileDescriptor()};
   TimePoint batch_time_;
   // The link carries queued frames while a batch is late, but not while backpressure holds them or
   // the switch is paused: this is the previous batch's time, at most kMaxLateness or one probe

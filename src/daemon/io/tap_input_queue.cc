@@ -266,6 +266,7 @@ std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {
     // It also pays for the frames that must precede its own, so that other flows keep their turns.
     Flow& flow = fragments_.empty() ? selected : KeepFragmentOrder(selected);
     last_push_time_ = flow.entries.front()->push_time;
+    last_queue_index_ = flow.entries.front()->queue_index;
     Bytes frame = store_.GetFrame(*flow.entries.front());
     const bool is_taken = !SignalCongestion(flow, frame, now - last_push_time_, now);
     RemoveFirstEntry(flow, is_taken);

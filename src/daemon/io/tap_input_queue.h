@@ -73,6 +73,7 @@ class TapInputQueue {
   std::optional<Bytes> Pop(TimePoint now, TimePoint link_time = kNever);
   // When the frame that Pop returned last was pushed; at first, the newest recovered frame.
   [[nodiscard]] TimePoint last_push_time() const { return last_push_time_; }
+  [[nodiscard]] size_t last_queue_index() const { return last_queue_index_; }
   // Extends the timeout, to at most twice its length and until the queue is empty, by a time in
   // which the switch did not run. A stall that alone exceeds the timeout extends nothing.
   void HandleStall(Duration duration);
@@ -162,6 +163,7 @@ class TapInputQueue {
   std::array<size_t, kTapQueueCount> backlogs_{};
   size_t byte_count_ = 0;
   TimePoint last_push_time_;
+  size_t last_queue_index_ = 0;
   std::vector<uint8_t> marked_frame_;
 };
 

@@ -6,8 +6,6 @@
 namespace suvi {
 namespace {
 
-static_assert(std::tuple_size_v<decltype(PortCommits::tap_dequeued_counts)> == kTapQueueCount);
-
 uint64_t GetExcess(uint64_t value, uint64_t base) { return value - std::min(value, base); }
 
 // A total decreases if the host replaces its qdisc, which starts from zero.
@@ -34,7 +32,6 @@ TapLossAccount::TapLossAccount(const PortStorage& storage, uint64_t device_id, b
       state_(storage.port_commits().tap_loss.Get()),
       is_multi_queue_(is_multi_queue) {
   if (!HasStoredAccount(storage, device_id)) {
-    for (Counter& count : storage.port_commits().tap_dequeued_counts) count.Set(0);
     state_ = {.device_id = device_id,
               .device_drop_total = baseline.device_drop_count,
               .qdisc_drop_total = baseline.qdisc_drop_count,
@@ -105,11 +102,6 @@ bool TapLossAccount::Update(const TransmitStatistics& statistics, bool is_device
   state_.has_lost_frames |= has_uncounted_frames && is_loss_suspected_;
   is_loss_suspected_ = has_uncounted_frames && !state_.has_lost_frames;
   if (state_.has_lost_frames && is_idle) Settle(statistics);
-  if (is_idle && !is_loss_suspected_ && statistics.sent_counts) {
-    for (size_t index = 0; Counter & count : storage_.port_commits().tap_dequeued_counts) {
-      count.Set(std::max(count.Get(), statistics.sent_counts->entered_counts[index++]));
-    }
-  }
   Commit();
   // The host can discard its qdisc's backlog, which causes no input.
   return is_loss_suspected_ || !is_idle;

@@ -8,12 +8,12 @@
 #include <optional>
 
 #include "base/file_descriptor.h"
-#include "base/ids.h"
+#include "daemon/io/bpf_program.h"
 #include "daemon/io/tap_queue_layout.h"
 
 namespace suvi {
 
-// The value of a frame counter. Unlike the kernel's counters, it has each segment of a large
+// What the programs count. Unlike the kernel's counters, it has each segment of a large
 // packet.
 struct SentFrameCounts {
   bool operator==(const SentFrameCounts&) const = default;
@@ -26,6 +26,15 @@ struct SentFrameCounts {
   // What has entered each queue while the device was open: the qdisc of a multi-queue device, and
   // the ring of another.
   std::array<uint64_t, kTapQueueCount> entered_counts{};
+  // See tap_steering.cc.
+  std::array<uint64_t, kSteeringGroupCount> group_states{};
+};
+
+struct FrameCounterValue {
+  SentFrameCounts sent;
+  // See TakenFrameLog.
+  std::array<uint64_t, kTapQueueCount> taken_counts{};
+  std::array<uint64_t, kSteeringGroupCount> group_taken_counts{};
 };
 
 FileDescriptor CreateFrameCounter();
@@ -36,8 +45,9 @@ FileDescriptor OpenFrameCounter(uint32_t counter_id);
 // Returns nothing if `counter` is not open.
 std::optional<SentFrameCounts> ReadFrameCounter(const FileDescriptor& counter);
 
-// For TUNSETSTEERINGEBPF. It selects a queue as tap_queue_layout.h describes, and counts the frame.
-FileDescriptor LoadSteeringProgram(const FileDescriptor& counter, Ipv4Address host_address);
+// Adds the packet's frames to the count at `offset` from register `base`. Overwrites register 2.
+bpf::Program CountFrames(uint8_t base, size_t offset);
+
 // Both are for TUNSETFILTEREBPF. The first counts and passes each frame, and the second drops it.
 FileDescriptor LoadCountingFilter(const FileDescriptor& counter);
 FileDescriptor LoadDroppingFilter();

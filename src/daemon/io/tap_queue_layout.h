@@ -19,10 +19,10 @@ inline constexpr size_t kUnpausedQueue = 0;
 // TCP slows down on ECN marks, so its backlog can be in the ToR, where each flow has its turn.
 inline constexpr size_t kTcpQueue = 1;
 inline constexpr size_t kIcmpQueue = 2;
-// Other protocols use the queue kFirstHashedQueue + (destination + protocol) % kHashedQueueCount.
-// The count is prime, so that both the hosts of a rack and the racks spread over all of them.
+// Other protocols use these, by their destination and protocol; see tap_steering.h.
 inline constexpr size_t kFirstHashedQueue = 3;
 inline constexpr size_t kHashedQueueCount = 13;
+inline constexpr size_t kSteeringGroupCount = 256;
 inline constexpr size_t kTapQueueCount = kFirstHashedQueue + kHashedQueueCount;
 
 using TapQueueSet = std::bitset<kTapQueueCount>;

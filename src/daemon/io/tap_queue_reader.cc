@@ -31,12 +31,11 @@ VirtioHeader ParseHeader(Bytes bytes) {
 }  // namespace
 
 TapQueueReader::TapQueueReader(std::span<const FileDescriptor> queues, const Limits& limits,
-                               TapInputQueue& input, PortCommits& commits)
+                               TapInputQueue& input)
     : queues_(queues),
       limits_(limits),
       first_layout_index_(limits.tcp_backlog && queues.size() == 1 ? kTcpQueue : 0),
       input_(input),
-      commits_(commits),
       epoll_(CheckSystemCall(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
   for (uint32_t index = 0; index < queues.size(); ++index) {
     epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u32 = index}};
@@ -109,7 +108,6 @@ bool TapQueueReader::ReadQueue(size_t index) {
   const TimePoint now = GetMonotonicTime();
   if (frame) {
     const size_t frame_count = input_.Push(ParseHeader(header), *frame, now, layout_index);
-    commits_.tap_dequeued_counts[index].Add(frame_count);
     ++read_count_;
     // A large segment can be cut into tiny frames.
     read_size_ += std::max(frame->size(), frame_count * kMaxTcpFrameHeaderSize);

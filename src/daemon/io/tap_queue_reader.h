@@ -19,8 +19,8 @@ class TapQueueReader {
   };
 
   // All arguments must outlive the object.
-  TapQueueReader(std::span<const FileDescriptor> queues, const Limits& limits, TapInputQueue& input,
-                 PortCommits& commits);
+  TapQueueReader(std::span<const FileDescriptor> queues, const Limits& limits,
+                 TapInputQueue& input);
 
   void AddToPoll(PollSet& poll_set, bool can_read);
   // Call it after the poll.
@@ -31,6 +31,10 @@ class TapQueueReader {
   [[nodiscard]] bool HasReadableQueue() const { return GetReadableQueues().any(); }
   // The work in one batch is bounded. Returns true if it has read a frame.
   bool ReadQueues() { return (may_have_events_ || ready_queues_.any()) && ReadReadyQueues(); }
+  // Of the device's queue from which the TapInputQueue's last frame came.
+  [[nodiscard]] size_t GetLastQueueIndex() const {
+    return input_.last_queue_index() - std::min(input_.last_queue_index(), first_layout_index_);
+  }
   // For a device without backpressure: the queues whose senders must slow down. Call it after
   // ReadQueues.
   TapQueueSet UpdateThrottledQueues();
@@ -48,7 +52,6 @@ class TapQueueReader {
   Limits limits_;
   size_t first_layout_index_;
   TapInputQueue& input_;
-  PortCommits& commits_;
   // Edge-triggered, so that all queues cost the switch's poll as much as one descriptor.
   FileDescriptor epoll_;
   PollEvents events_ = 0;

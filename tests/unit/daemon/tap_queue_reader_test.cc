@@ -33,7 +33,7 @@ class TapQueueReaderTest : public testing::Test {
       rings_.emplace_back(sockets[1]);
     }
     reader_.emplace(rings_, TapQueueReader::Limits{1 << 20, kBacklogFrameCount * kFrameSize},
-                    input_, storage_.Get().port_commits());
+                    input_);
   }
 
   // Returns false if the ring is full.
