@@ -5,7 +5,6 @@
 #include <pthread.h>
 
 #include <future>
-#include <set>
 #include <thread>
 
 #include "base/errors.h"
@@ -155,6 +154,8 @@ void HolderServer::StartThread(const std::string& switch_name, bool should_copy)
   is_ready.get();
   thread_socket_names_[switch_name] = socket_name;
 } catch (const std::exception& error) {
+  // The ToR repeats its request.
+  if (!refused_names_.insert(switch_name).second) return;
   PrintWarning(fmt::format("cannot hold the host ports of {}: {}", switch_name, error.what()));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "daemon/holder/holder_protocol.h"
@@ -31,6 +32,8 @@ class HolderServer {
   // By the switch's name. Threads share no descriptor, so each has a socket file for its requests.
   std::map<std::string, std::string> thread_socket_names_;
   size_t thread_count_ = 0;
+  // Of the switches for which a thread could not start.
+  std::set<std::string> refused_names_;
 };
 
 }  // namespace suvi

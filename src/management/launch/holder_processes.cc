@@ -58,7 +58,7 @@ void StartHolder(const fs::path& directory, size_t holder_index, const fs::path&
 
 }  // namespace
 
-void RunHolder(const fs::path& directory, size_t holder_index) {
+void RunHolder(const fs::path& directory, size_t holder_index) try {
   prctl(PR_SET_NAME, kHolderProcessName);
   // The kernel then reaps the other holder.
   static_cast<void>(signal(SIGCHLD, SIG_IGN));
@@ -72,6 +72,11 @@ void RunHolder(const fs::path& directory, size_t holder_index) {
     server.HandleRequests();
     watch.RestartDeadHolders();
   }
+  // The server's threads still run.
+  std::_Exit(0);
+} catch (const std::exception& error) {
+  PrintWarning(error.what());
+  std::_Exit(1);
 }
 
 void CreateHolders(const fs::path& directory) {
@@ -136,9 +141,9 @@ void HolderWatch::RestartDeadHolders() {
     try {
       StartHolder(directory_, holder.index, "/proc/self/exe");
       holder.pidfd = GetHolderProcess(directory_, holder.index).SendSignal(0);
+      holder.has_warned = false;
     } catch (const std::exception& error) {
-      PrintWarning(error.what());
-      holder.next_start_time += kPermitCheckInterval;
+      if (!std::exchange(holder.has_warned, true)) PrintWarning(error.what());
     }
   }
 }

@@ -12,8 +12,8 @@ namespace suvi {
 
 // Command line: suvi --holder FABRIC_DIRECTORY INDEX
 inline constexpr const char* kHolderOption = "--holder";
-// Returns once the fabric has been stopped, or its directory deleted.
-void RunHolder(const std::filesystem::path& directory, size_t holder_index);
+// Exits once the fabric has been stopped, or its directory deleted.
+[[noreturn]] void RunHolder(const std::filesystem::path& directory, size_t holder_index);
 
 // For a new fabric. The caller must have its context; see launcher.h.
 void CreateHolders(const std::filesystem::path& directory);
@@ -37,6 +37,7 @@ class HolderWatch {
     FileDescriptor pidfd;
     PollEvents events = 0;
     TimePoint next_start_time;
+    bool has_warned = false;
   };
 
   std::filesystem::path directory_;
