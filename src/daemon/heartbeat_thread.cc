@@ -23,6 +23,7 @@ constexpr Duration kFirstCreationDelay = std::chrono::seconds(2);
 constexpr int kBatchCpuTimeDivisor = 2;
 constexpr int kElapsedTimeDivisor = 400;
 constexpr Duration kMaxCpuCredit = std::chrono::milliseconds(10);
+constexpr Duration kMaxCpuDebt = std::chrono::milliseconds(1);
 // A thread without credit checks again after this time.
 constexpr Duration kCpuCreditInterval = std::chrono::milliseconds(10);
 // The CPU time without progress after which a switch hangs: this part of the probe period, and at
@@ -186,7 +187,8 @@ bool HeartbeatThread::HasCpuCredit(TimePoint now) {
   const Duration balance = now.time_since_epoch() / kElapsedTimeDivisor +
                            hang_detector_.GetCpuTime() / kBatchCpuTimeDivisor -
                            ReadClock(CLOCK_THREAD_CPUTIME_ID);
-  full_balance_ = std::max(full_balance_, balance);
+  // A debt is bounded too, so that it does not outlast its cause.
+  full_balance_ = std::clamp(full_balance_, balance, balance + kMaxCpuCredit + kMaxCpuDebt);
   return full_balance_ - balance <= kMaxCpuCredit;
 }
 

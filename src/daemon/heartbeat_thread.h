@@ -65,7 +65,7 @@ class HeartbeatThread final : private HeartbeatOutput {
   TimePoint wake_time_;
   // Of the last RunAgent.
   TimePoint run_time_;
-  // The maximum so far of the CPU time that the thread has earned less what it has used.
+  // The CPU time that the thread has earned less what it has used, if it had its full credit.
   Duration full_balance_ = Duration::min() / 2;
 
   // The batches take it only in FinishStart.

@@ -82,6 +82,16 @@ MUTANTS: dict[str, list[Edit]] = {
     "lasting_round_trip_is_not_late": [
         Edit(MONITOR, "has_echo() ? window_range_ : range", "has_echo() ? recent_range_ : range"),
     ],
+    "heartbeats_bring_no_link_back": [
+        Edit(MONITOR, "if (is_silent_ && !has_new_echo_) return;", ""),
+    ],
+    "heartbeats_prove_the_outgoing_direction": [
+        Edit("core/link/heartbeat_agent.cc", "std::min(delay, kHeartbeatPeriods * period_)",
+             "delay"),
+    ],
+    "lateness_causes_no_probe_fallback": [
+        Edit("core/switch/switch_core.cc", "links_[port].IsLate() ? wait", "false ? wait"),
+    ],
     "own_stall_is_no_silence": [
         Edit(MONITOR, "is_latest = times.echo == sent_timestamp_", "is_latest = false"),
     ],
