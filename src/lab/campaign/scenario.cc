@@ -338,11 +338,10 @@ Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
   scenario.has_overload_check = variant == ScenarioVariant::kOverload;
   if (variant == ScenarioVariant::kSlowChecks) scenario.slow_check_count = 3;
   if (has_short_hold) scenario.topology.settings.hold_timeout = kPeriod * choices.Pick({15, 40});
-  if (choices.DrawChance(0.25) || has_short_hold) {
+  scenario.model.heartbeats_preempt = variant == ScenarioVariant::kLateBatches;
+  if (choices.DrawChance(0.25) || has_short_hold || scenario.model.heartbeats_preempt) {
     scenario.model.duty_cycles = GenerateDutyCycles(choices, scenario.topology.switches.size());
   }
-  // It takes no value from `choices`, so that each seed keeps the rest of its scenario.
-  scenario.model.heartbeats_preempt = MixBits(seed) % 2 == 0;
   if (choices.DrawChance(0.35)) AddMachines(choices, scenario);
   if (choices.DrawChance(0.25)) {
     scenario.impairments.report_loss_probability = choices.Pick({0.1, 0.5, 0.9, 1.0});

@@ -93,10 +93,13 @@ enum class ScenarioVariant : uint8_t {
   kStaleState,
   // Also runs a larger fabric at three times the capacity of its cores; see overload_check.h.
   kOverload,
+  // Some switches are slow, but send their heartbeats on time.
+  kLateBatches,
 };
 template <>
-inline constexpr auto kEnumNames<ScenarioVariant> = std::to_array<std::string_view>(
-    {"default", "short-hold", "slow-checks", "apply", "crashes", "stale-state", "overload"});
+inline constexpr auto kEnumNames<ScenarioVariant> =
+    std::to_array<std::string_view>({"default", "short-hold", "slow-checks", "apply", "crashes",
+                                     "stale-state", "overload", "late-batches"});
 
 struct Scenario {
   uint64_t seed = 0;
