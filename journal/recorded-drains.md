@@ -40,17 +40,21 @@ So their ends count as racks: whichever of them exist, a path consists of them a
 | 0.4.0 | 24 | 916; 1,195 | 418; 1,610 |
 | Recorded drains | 0 | 894; 1,263 | 419; 1,655 |
 
-A seed ends at its first loss. The refusals include commands for a link that the machine's file lacks, and files that are not connected.
+The second row is from before the last fix below. With it, 1,000 further seeds of 32 steps lost no last path, in 2,532 and 1,134 commands that succeeded. A seed ends at its first loss. The refusals include commands for a link that the machine's file lacks, and files that are not connected.
 
 ## Wrong guesses
 
 - The first version kept 0.4.0's rule for switches that the map lacks, which covered only ToRs. The random check took a last path in 1 of 120 seeds: `apply` had replaced an isolated ToR, whose new map was empty, and that map was preferred to its neighbor's.
   Such a switch's links now replace no path, and of several stale versions of an entry the latest counts.
 - The first test for that passed without the fix, because `drain` refused for another reason.
+- 400 clean seeds were too few: 1 of 500 longer ones lost a path. A proxy had added one drain to an outdated entry, and so revived another that had ended. A separated machine then took that for a record.
+  A proxy now floods all drains of its switch from the shared state. A drain of an unreachable far end counts only in the map of the link's own end, which is the one switch that is certain to learn of its end.
 
 ## Cost
 
 - A machine without a ToR no longer removes a working link during a partition, and a minority no longer removes racks, unless forced.
 - While a machine has never started, or has died during its `apply`, the switches next to it cannot be drained. Its removal works.
 - The check is not shorter than the one that it replaces.
+- A separated machine whose switch has died or restarted has forgotten the far ends' drains, and needs `--force`.
+- If that switch instead takes an outdated entry from another separated switch, it can trust a drain that has ended. No run showed this. Storing the far end's drain in the shared state would close both.
 - No acknowledgment comes back from the majority. A drain is flooded as an urgent change, and the command checks that it still reaches the majority 10 probe periods later.
