@@ -54,7 +54,8 @@ SimulatedFabric::SimulatedFabric(Topology topology, MachineModel model, uint64_t
       host_locations_.push_back({config.id, static_cast<HostPortIndex>(port)});
     }
     config.is_driver_ideal = model_.is_ideal;
-    switches_.emplace_back(std::move(config), model_, random());
+    // Without batches, each of the start's floods would cause a path search at every switch.
+    switches_.emplace_back(std::move(config), model_, random()).SetProbesDeferred(model_.is_ideal);
   }
   // Processes start over one period, so that their probe timers have different phases.
   std::vector<std::pair<TimePoint, SwitchId>> starts;
@@ -183,6 +184,7 @@ void SimulatedFabric::WaitUntilConverged() {
         "the simulated fabric did not converge in {} probe periods: {} lacks a link or a route",
         kConvergenceTimeoutPeriods, FindUnconvergedSwitch()->config().name));
   }
+  for (SimulatedSwitch& process : switches_) process.SetProbesDeferred(false);
 }
 
 const SimulatedSwitch* SimulatedFabric::FindUnconvergedSwitch() const {

@@ -338,7 +338,9 @@ void SimulatedSwitch::SendDatagrams(PortIndex port, const DatagramBatch& batch) 
   const PortConfig& link = config_.ports[port];
   DatagramTrain train{now_ + model_.datagram_latency, link.neighbor, link.neighbor_port,
                       batch.datagram_size};
-  train.is_deferrable = batch.is_deferrable;
+  const bool has_routed_record =
+      std::exchange(previous_record_count_, sent_record_count_) != sent_record_count_;
+  train.is_deferrable = batch.is_deferrable || (defers_probes_ && !has_routed_record);
   train.bytes.reserve(batch.size);
   for (const iovec& piece : batch.pieces) {
     const Bytes bytes = GetBytes(piece);

@@ -75,6 +75,9 @@ class SimulatedSwitch : private SwitchOutput {
   // Has no effect on a dead process.
   void SetPaused(bool is_paused);
 
+  // While set, what this switch sends wakes no neighbor unless it has a routed record.
+  void SetProbesDeferred(bool is_deferred) { defers_probes_ = is_deferred; }
+
   // Queues `train` unless the socket buffer is full.
   void Receive(DatagramTrain train);
   // Returns null if there is no such port. The listener stays open while the process is dead.
@@ -99,7 +102,8 @@ class SimulatedSwitch : private SwitchOutput {
   Duration StartBatch(TimePoint now);
   void CompleteBatch(TimePoint now);
   [[nodiscard]] bool has_queued_batch() const { return queue_time_.has_value(); }
-  // Routed records of any type that links have sent, over all starts. Counted only with a CpuModel.
+  // Routed records of any type that links have sent, over all starts. Complete only with a
+  // CpuModel.
   [[nodiscard]] uint64_t sent_record_count() const { return sent_record_count_; }
 
  private:
@@ -125,7 +129,7 @@ class SimulatedSwitch : private SwitchOutput {
 
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
-  [[nodiscard]] bool IsCapturing() const override { return model_.cpu.has_value(); }
+  [[nodiscard]] bool IsCapturing() const override { return model_.cpu || defers_probes_; }
   void CaptureRecord(PortIndex port, bool is_outgoing, Bytes record) override;
 
   InheritedState PrepareHandover(const SwitchConfig& config);
@@ -183,6 +187,9 @@ class SimulatedSwitch : private SwitchOutput {
   // Of the batch that has started and is not complete.
   BatchEffects pending_effects_;
   uint64_t sent_record_count_ = 0;
+  bool defers_probes_ = false;
+  // sent_record_count_ at the previous SendDatagrams.
+  uint64_t previous_record_count_ = 0;
 };
 
 }  // namespace suvi
