@@ -217,7 +217,10 @@ void SimulatedSwitch::NoticeHostActivity(HostPortIndex port, TimePoint now) {
 
 TimePoint SimulatedSwitch::GetWakeTime(TimePoint now) const {
   if (state_ != ProcessState::kRunning) return kNever;
-  return std::min(GetBatchTime(now), GetHeartbeatTime(now));
+  const TimePoint batch_time = GetBatchTime(now);
+  const TimePoint heartbeat_time = GetHeartbeatTime(now);
+  // A switch runs once in a round, so a heartbeat just before a time slice would make it miss that.
+  return batch_time - heartbeat_time < model_.datagram_latency ? batch_time : heartbeat_time;
 }
 
 TimePoint SimulatedSwitch::GetHeartbeatTime(TimePoint now) const {

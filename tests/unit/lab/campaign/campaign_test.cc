@@ -52,6 +52,14 @@ TEST(ScenarioTest, NewPacketsDoNotDisplaceEveryRetry) {
   EXPECT_EQ(RunScenario(scenario).violation, std::nullopt);
 }
 
+TEST(ScenarioTest, LateBatchesBreakNoInvariant) {
+  // In the last one, a heartbeat is due just before each time slice of a ToR.
+  for (const uint64_t seed : {1, 2, 3, 4, 5, 6, 7, 8, 747}) {
+    const Scenario scenario = GenerateScenario(seed, ScenarioVariant::kLateBatches);
+    EXPECT_EQ(RunScenario(scenario).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
 TEST(ScenarioTest, ReplayGivesTheSameEvents) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     EXPECT_EQ(RunScenario(GenerateScenario(seed), /*with_details=*/true).details,
