@@ -86,6 +86,23 @@ def test_restored_run_directory_names_the_fabric(fabric: Fabric) -> None:
     assert fabric.run("down").stdout == "12 switches stopped\n"
 
 
+def test_original_path_names_the_fabric_of_a_restored_and_renamed_directory(fabric: Fabric) -> None:
+    backup = shutil.copytree(fabric.run_directory, fabric.directory / "backup", symlinks=True)
+    shutil.rmtree(fabric.run_directory)
+    moved = backup.rename(fabric.run_directory).rename(fabric.directory / "moved")
+    expect_refused_copy(fabric, moved)
+    assert fabric.run("down").stdout == "12 switches stopped\n"
+
+
+def test_snapshot_of_hard_links_names_no_fabric(fabric: Fabric) -> None:
+    snapshot = fabric.directory / "snapshot"
+    subprocess.run(["cp", "-al", fabric.run_directory, snapshot], check=True)
+    fabric.run("status", "--run-dir", snapshot, expected_status=3)
+    moved = fabric.run_directory.rename(fabric.directory / "moved")
+    expect_refused_copy(fabric, snapshot)
+    assert fabric.run("down", "--run-dir", moved).stdout == "12 switches stopped\n"
+
+
 def test_fabric_follows_a_renamed_run_directory(fabric: Fabric) -> None:
     moved = fabric.run_directory.rename(fabric.directory / "moved")
     assert fabric.run("down", "--run-dir", moved).stdout == "12 switches stopped\n"

@@ -59,7 +59,8 @@ def test_short_outage_that_evicts_arp_entries_ends_no_session(
 
 def count_resets_after_carrier_losses(make_fabric: Callable[[], Fabric],
                                       prefixes: list[tuple[str, ...]],
-                                      has_other_sender: bool = False) -> int:
+                                      has_other_sender: bool = False,
+                                      start_prefix: tuple[str, ...] = ()) -> int:
     """The first machine loses its carrier six times. Returns the second one's session resets."""
     def run_ip(arguments: str, index: int = 1) -> None:
         subprocess.run([*prefixes[index], "ip", *arguments.split()], check=True)
@@ -80,7 +81,7 @@ def count_resets_after_carrier_losses(make_fabric: Callable[[], Fabric],
     machines = create_machines(make_fabric, NAMESPACE_ADDRESSES)
     for machine, prefix, options in zip(machines, prefixes, (["--no-wait"], [])):
         write_key(machine, "0123456789abcdef")
-        machine.start("--machine", machine.address, *options, prefix=prefix,
+        machine.start("--machine", machine.address, *options, prefix=(*prefix, *start_prefix),
                       settings={"hold_timeout": "300ms", "probe_period": "10ms"})
     # Each outage evicts the entry. A datagram in it loses a request, and starts a timer of 1 s.
     for state in 6 * ["down", "up"]:
@@ -104,6 +105,16 @@ def test_carrier_losses_beside_another_sender_end_no_session(
         namespace_prefixes: list[tuple[str, ...]]) -> None:  # noqa: F811
     assert count_resets_after_carrier_losses(make_fabric, namespace_prefixes,
                                              has_other_sender=True) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="deleting an unresolved ARP entry needs CAP_NET_ADMIN")
+def test_carrier_losses_beside_another_sender_end_no_session_without_privileges(
+        make_fabric: Callable[[], Fabric],
+        namespace_prefixes: list[tuple[str, ...]]) -> None:  # noqa: F811
+    assert count_resets_after_carrier_losses(
+        make_fabric, namespace_prefixes, has_other_sender=True,
+        start_prefix=("setpriv", "--bounding-set=-net_admin")) == 0
 
 
 def test_links_follow_their_route_off_an_interface_without_a_carrier(

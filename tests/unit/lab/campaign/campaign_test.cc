@@ -1,6 +1,7 @@
 #include "lab/campaign/campaign.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "lab/campaign/scenario_run.h"
 
@@ -25,6 +26,14 @@ INSTANTIATE_TEST_SUITE_P(Seeds, CampaignTest,
 TEST(StaleStateCampaignTest, FindsNoViolation) {
   const CampaignTotals totals = RunCampaign({.seed_count = 2 * kSeedsPerTest,
                                              .variant = ScenarioVariant::kStaleState,
+                                             .max_failure_count = 1});
+  EXPECT_EQ(totals.failure_count, 0);
+  EXPECT_GT(totals.received_count, totals.sent_count / 2);
+}
+
+TEST(LateBatchesCampaignTest, FindsNoViolation) {
+  const CampaignTotals totals = RunCampaign({.seed_count = kSeedsPerTest,
+                                             .variant = ScenarioVariant::kLateBatches,
                                              .max_failure_count = 1});
   EXPECT_EQ(totals.failure_count, 0);
   EXPECT_GT(totals.received_count, totals.sent_count / 2);
@@ -58,6 +67,13 @@ TEST(ScenarioTest, LateBatchesBreakNoInvariant) {
     const Scenario scenario = GenerateScenario(seed, ScenarioVariant::kLateBatches);
     EXPECT_EQ(RunScenario(scenario).violation, std::nullopt) << "seed " << seed;
   }
+}
+
+TEST(KnownIssueTest, NewPacketsDoNotDisplaceEveryRetryBesideTimelyHeartbeats) {
+  Scenario scenario = GenerateScenario(2'020'050'178, ScenarioVariant::kSlowChecks);
+  scenario.model.heartbeats_preempt = true;
+  const std::optional<std::string> violation = RunScenario(scenario).violation;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "no progress");
 }
 
 TEST(ScenarioTest, ReplayGivesTheSameEvents) {

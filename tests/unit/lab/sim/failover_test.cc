@@ -134,11 +134,8 @@ TEST_F(DegradedLinkTest, OnlyALinkThatIsLossierThanItsPeersIsAvoided) {
   uint64_t lossy_count = 0;
   for (int trial = 0; trial < 5; ++trial) {
     usual_count += CountPackets(100ms);
-    // A link that is still avoided would pass the trial without a detection. As above, any link
-    // may be avoided by mistake for 2% of the time, and it returns after 30 periods without a loss.
-    ASSERT_TRUE(fabric_.WaitUntil([&] { return fabric_.GetLink(kLink).is_degraded.Get() == 0; },
-                                  31 * kProbePeriod))
-        << "trial " << trial;
+    // A link that is still avoided would pass the trial without a detection.
+    EXPECT_EQ(fabric_.GetLink(kLink).is_degraded.Get(), 0) << "trial " << trial;
     fabric_.Inject("set-loss", kLink, "0.1");
     fabric_.RunFor(30ms);
     lossy_count += CountPackets(100ms);

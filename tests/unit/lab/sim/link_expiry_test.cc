@@ -203,6 +203,21 @@ TEST(LinkExpiryTest, RemovedLinkSendsASteadyStream) {
   }
 }
 
+TEST(LinkExpiryTest, StreamContinuesAfterOnlyOneEndHasHeardARepair) {
+  TestFabric fabric(BuildPod(2, 2, {"hold_timeout=2100ms"}));
+  const double stream_bps = MeasureRemovedLinkRates(fabric, "cut").second;
+  // agg-0-0 hears the repair first, and tor-0-1 has yet to hear it.
+  fabric.Inject("heal", kUplink);
+  fabric.Inject("cut-one-way", kUplink);
+  fabric.RunFor(5ms);
+  fabric.Inject("cut", kUplink);
+  fabric.RunFor(5ms);
+  const uint64_t start_size = fabric.GetLink(kUplink).tx_probe_bytes.Get();
+  fabric.RunFor(40ms);
+  const uint64_t sent_size = fabric.GetLink(kUplink).tx_probe_bytes.Get() - start_size;
+  EXPECT_GE(8 * static_cast<double>(sent_size) / 0.04, 0.95 * stream_bps);
+}
+
 TEST(LinkExpiryTest, HeartbeatsDoNotOverloadASlowRemovedLink) {
   for (const char* action : {"cut", "cut-one-way"}) {
     for (const double link_bps : {1e6, 2e6, 3e6, 4e6}) {

@@ -1,5 +1,6 @@
 // A neighbor that runs rarely, or is far away, must not stop a flow or cost its packets.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/routing/route_table.h"
 #include "lab/sim/scripted_hosts.h"
@@ -136,6 +137,31 @@ TEST(SlowNeighborTest, StarvedSwitchWithManyLinksIsHeardOnItsLossyOne) {
 
 TEST(SlowNeighborTest, StarvedSwitchIsHeardOnALinkThatHasJustBecomeLossy) {
   EXPECT_FALSE(IsStarvedTorRemoved("90%", /*is_loss_first=*/false));
+}
+
+// The switch s on the path a:s:b waits for a core and runs no batch, but its heartbeats continue.
+// Returns whether packets arrive over `other_path` within 30 probe periods.
+bool AvoidsSwitchWithoutACore(std::string_view other_switches, std::string_view other_path) {
+  TestFabric fabric(BuildGraph(
+      fmt::format("switches: [{{name: a, hosts: 1}}, {{name: b, hosts: 1}}, {{name: s}}, {}]\n"
+                  "links: ['a:s', 's:b', {}]",
+                  other_switches, other_path)));
+  ScriptedHosts hosts(fabric);
+  fabric.WaitUntilConverged();
+  fabric.model().heartbeats_preempt = true;
+  fabric.SetSlow("s", 100s);
+  fabric.RunFor(1s);
+  hosts.Send(0, 1, 10);
+  return fabric.WaitUntil([&] { return hosts.CountMissingPackets() == 0; }, 30 * kProbePeriod);
+}
+
+TEST(SlowNeighborTest, SwitchWithoutACoreIsLeftForAnEquallyShortPath) {
+  EXPECT_TRUE(AvoidsSwitchWithoutACore("{name: x}", "'a:x', 'x:b'"));
+}
+
+TEST(KnownIssueTest, SwitchWithoutACoreIsLeftForALongerPath) {
+  const bool is_avoided = AvoidsSwitchWithoutACore("{name: x}, {name: y}", "'a:x', 'x:y', 'y:b'");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_avoided), "is_avoided");
 }
 
 }  // namespace
