@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures what one failure costs the traffic that does not need the failed part.
 
-An outside client sends mesh traffic through real processes. A bystander is a flow with neither end
+An outside client sends mesh traffic through real processes. An unaffected flow has neither end
 in a failed rack. Delay counts from a packet's due time, so that a blocked host is seen.
 
 pause, cut-off   a ToR is paused, or loses all its links, for 3 s
@@ -9,7 +9,7 @@ killed, dead     a ToR is dead for 3 s, or for 10 s
 crash-loop       a ToR is killed and restarted 8 times
 long-pause       a ToR is paused for 4.5 s at 95% load
 dead-pod         a pod is dead for 7 s at 95% load
-link, agg, spine one of them fails for 3 s; every flow is a bystander
+link, agg, spine one of them fails for 3 s; every flow counts as unaffected
 
 The client is the CMake target mesh-client. The exit status is 1 if a target is missed.
 """
@@ -177,20 +177,20 @@ class ScenarioRun:
         return drained_count / spare_count if spare_count else math.nan
 
     def list_figures(self, baseline_delay_s: float) -> Iterator[Figure]:
-        bystanders = self.record.groups[UNAFFECTED_GROUP]
+        unaffected = self.record.groups[UNAFFECTED_GROUP]
         total = sum(self.record.groups.values(), GroupRecord())
         yield Figure("misordered or damaged packets",
                      total.misordered_count + self.record.damaged_count, at_most=0)
-        yield Figure("bystanders' lost packets", bystanders.lost_count, at_most=0)
-        yield Figure("bystanders' longest delay, ms", 1e3 * bystanders.max_delay_s)
+        yield Figure("unaffected flows' lost packets", unaffected.lost_count, at_most=0)
+        yield Figure("unaffected flows' longest delay, ms", 1e3 * unaffected.max_delay_s)
         if self.scenario.faults:
             yield Figure("that beyond the run without a fault, periods",
-                         (bystanders.max_delay_s - baseline_delay_s) / self.testbed.period_s,
+                         (unaffected.max_delay_s - baseline_delay_s) / self.testbed.period_s,
                          at_most=MAX_EXTRA_PERIODS if self.scenario.load <= 0.7 else None)
         if self.testbed.options.tap_every:
             yield Figure("frames refused at TAP ports", self.refused_count)
         if self.scenario.failed_tors:
-            yield Figure("other lost packets", total.lost_count - bystanders.lost_count)
+            yield Figure("other lost packets", total.lost_count - unaffected.lost_count)
         if self.scenario.failed_tors and not self.scenario.exceeds_hold_timeout:
             yield Figure("accepted and not received",
                          self.stats["totals"]["accepted"] - total.received_count, at_most=0)

@@ -52,19 +52,19 @@ def write_inputs(options: argparse.Namespace) -> None:
     aggregation switch has a link to that of every other pod."""
     pods = range(options.machine_count)
     racks = [[f"tor-{pod}-{index}" for index in range(RACKS_PER_POD)] for pod in pods]
-    uppers = [[f"agg-{pod}-{plane}" for plane in range(2)] for pod in pods]
-    links = [f"{tor}:{upper}" for pod in pods for tor in racks[pod] for upper in uppers[pod]]
+    agg_names = [[f"agg-{pod}-{plane}" for plane in range(2)] for pod in pods]
+    links = [f"{tor}:{agg}" for pod in pods for tor in racks[pod] for agg in agg_names[pod]]
     links += [f"{left}:{right}" for pod in pods for other in pods[:pod]
-              for left, right in zip(uppers[pod], uppers[other])]
+              for left, right in zip(agg_names[pod], agg_names[other])]
     host_rate = f"{options.host_mbit}Mbit"
     Path("fabric.yaml").write_text(json.dumps({
         "key_file": "suvi.key",
         "defaults": {"link_rate": f"{4 * options.host_mbit}Mbit", "host_link_rate": host_rate},
         "settings": {"probe_period": options.probe_period, "underlay_mtu": 1500},
         "switches": [{"name": name, "hosts": HOSTS_PER_RACK} for names in racks for name in names]
-        + [{"name": name} for names in uppers for name in names],
+        + [{"name": name} for names in agg_names for name in names],
         "links": links,
-        "machines": [{"address": address, "switches": racks[pod] + uppers[pod]}
+        "machines": [{"address": address, "switches": racks[pod] + agg_names[pod]}
                      for pod, address in enumerate(list_addresses(options))]}))
     Path("suvi.key").touch(mode=0o600)
     Path("suvi.key").write_text(os.urandom(32).hex())

@@ -4,9 +4,9 @@
 - **Symptom:** A ToR and three transit switches run on two machines, links have 200 kbit/s, and P is 20 ms. A cut sends a third rack's flow onto a detour, where its packets wait 9 to 20 s. That is 0.3 s without the duplicate, and 0.2 s at 1 Mbit/s. Nothing is lost.
 - **Cause:** The instances [outbid each other](tor-on-two-machines.md) without end. Entries with neighbors are outside the map's budget, because a switch usually sends one for each start. So probes took 85 to 90% of the detour's links, and the flow congested the rest. The detour itself was found within 4 s.
 - **A second cause:** Urgent changes may overdraw the budget by 2 KB. Ordinary ones [get credit](urgent-map-changes-starve-others.md) only from further urgent ones, so where those are rare, they wait until the overdraft is repaid. That takes 1,100 P in a model of the flooders alone.
-- **Fix:** After eight entries of its own from another machine, a switch outbids the rival's neighbors once in 16 P, and its grades only when the rival has been silent for 64 P. The 16 P are real time, not the switch's own periods, which is what the first attempt below lacked.
+- **Fix:** After eight entries of its own from another machine, a switch outbids the duplicate's neighbors once in 16 P, and its grades only when the duplicate has been silent for 64 P. The 16 P are real time, not the switch's own periods, which is what the first attempt below lacked.
   With a ToR and three transit switches on two machines, probes and the map took 70 to 71% of another rack's link of 200 kbit/s, and now take 9%; 4% without the duplicates (real processes, three samples of 4 s). In the model of the flooders, an outage took 110 P beside three duplicates, and now takes at most 10.
-- **Rejected design:** Letting the instance with the lower generation stop. Two machines that start from files without a number both have generation 0, and an instance that stops for good cannot notice its rival's end.
+- **Rejected design:** Letting the instance with the lower generation stop. Two machines that start from files without a number both have generation 0, and an instance that stops for good cannot notice its duplicate's end.
 - **Failed attempts:**
 
 | Change | Longest wait in each run | Why it was not kept |
