@@ -126,3 +126,61 @@ This covers 8add2cc to ca7b8d6, by reading only. Added tests and changes of a fi
 | `FrameBufferTest` and `PortKillTest` release the read buffer | Same assertions | A new step of the port |
 
 One added test does not guard its fix. In a scratch build of 5a5be1e, the seed of `NewPacketsDoNotDisplaceEveryRetry` passes even if any arrival resets the retry count. It fails with all four fixes of 1bd9e29 off.
+
+## Holders, heartbeats, the network model and generations, read by a model that wrote none of them
+
+This covers the changes since release 0.4.0. All decisions are model-labelled. Added tests, renames, changes of a fixture's interface, and expected failures that pass with the same assertion are left out.
+
+### Changed tests
+
+| Change | Finding | Now |
+|---|---|---|
+| The seed of `NewPacketsDoNotDisplaceEveryRetry` failed beside timely heartbeats, which then moved to a campaign variant of their own | **Weaker**: the daemon's heartbeats are timely, and no test ran that variant | The seed also runs with them, and [fails](bugs/retries-stall-beside-heartbeats.md). `LateBatchesCampaignTest` runs 100 seeds |
+| `LateTorInputTest` was deleted with the input budget | **Weaker**: nothing checked that a late ToR exempts a TAP port | Written again for the service limit. Without the exemption it accepts 7% instead of 100% |
+| `OnlyALinkThatIsLossierThanItsPeersIsAvoided` waited up to 31 P more for the link's return | **Weaker**, although a mistaken grade can fail the earlier form | The earlier form passes, and is restored |
+| `RemovedLinkSendsASteadyStream` replaces two tests of keepalives | **Weaker** twice. A removed link never becomes quiet, by design. The case of a repair that only one end has heard was lost | `StreamContinuesAfterOnlyOneEndHasHeardARepair` |
+| The tests of a restored and renamed run directory, and of a snapshot of hard links, were deleted | **Weaker**: the behavior is now a refusal, which neither case checked | Two new tests. The layout of 0.3.0 and the move between file systems are gone on purpose |
+| The expected failure of carrier losses passes, but only with `CAP_NET_ADMIN` | **Weaker**: the loss that remains had no test | An expected failure without that capability |
+| `SmallFlowKeepsUpBesideRepeatedPiecesOfJumboPackets` bounds the median of 9 seeds, not one seed | As strict. One of 24 seeds exceeds the limit. With turns of one packet the median is 3.34 s and the maximum 3.84 s, so both assertions fail | |
+| Three tests of the page's causes select `--machine-model` | As strict, since they run as before. In the network model one scenario does not arise, and one flow of which the fault makes 51% of the delay is attributed to its size | |
+| UDP's weight and guaranteed share beside many TCP flows have no successor | As strict for loss. **Weaker** for rate: a UDP flow now gets one turn like any other. No promise bounds it | |
+| An overloaded ToR gives a suspect route the whole hold buffer, not an eighth | **Weaker** for memory under overload, within the stated buffer. No promise bounds it | |
+| `TransmittedPacketFollowsItsPrefix` now expects the opposite | Right: without an answer, it contradicted `PacketThatTheFormerHostHasReceivedIsNotRepeated` | |
+| `OutageIsFloodedInTimeBesideDuplicateSwitchesOnSlowLinks` runs real second instances instead of toggling grades | Same limit, and closer to the trigger. Switches that return a removed link in every second period for another reason are no longer tested | |
+| Two `apply` tests on the smaller side of a partition need `--force` | Stricter for the promise; a change of behavior with an upgrade step | |
+| A prefix move no longer refuses beside unread or stored frames | Stricter: the same frames must arrive, and a later one is refused | |
+| Dependents of a silent machine do not start; a loss that only a stall of `run` explains is `not_exercised` | Stricter, with the same time limits | |
+| TAP tests of counted losses kill both holders too, or expect delivery | As strict, or stricter. A fixed sleep of 0.5 s replaces one wait, for a counter that is now retained | |
+| The tests of the shaper, of the wait for last fragments, of partly written frames and of capped stamps are replaced | As strict: each property that users see has a successor | |
+| `HostPortThatReturnsStillKnowsWhatItDelivered` runs 200 ms longer | Same assertion, on 31 more frames that wait for ARP | |
+| `WipeOfTwoFlowsInOneBucketDoesNotPass` passes if the digests agree | Right, and its undecided case stays | |
+| The independent checks, the port fuzzer and the crash benchmarks exempt no unread frame | Stricter | |
+
+No test bounds the heartbeat thread's CPU time, which replaces the limit of 64 keepalives in `LinksShareOneLimit`.
+
+### Arguments that no design can help
+
+| Limit | Decision |
+|---|---|
+| A loss near 100% | Accepted; the probabilities are right |
+| A silent change of the MAC address | Accepted for the frames in flight. The length of 1 s is a choice: more frequent ARP requests would shorten it |
+| A bridge that stops forwarding | Accepted. The write reports nothing, so the same inputs can mean delivered or discarded |
+| A prefix whose former ToR does not answer | Accepted: resending can duplicate, which ranks above loss |
+| Probes on a link that they fill | Accepted. Liveness needs a minimum rate, and hosts' packets keep the link's rate |
+| A copied run directory | Accepted. A move between file systems makes the same calls as a backup and a deletion |
+| The carrier without privileges | Accepted behind a router. **Refuted** on one segment: beside an `INCOMPLETE` entry, an unprivileged broadcast arrived and a unicast did not, so broadcast heartbeats could keep the link |
+| A kill between `accept` and `sendmsg` | **Not a necessity.** A shared descriptor table has no such window, and was [rejected for its costs](port-holders.md). It is within the earlier exception 1 |
+| Notices after a wipe | **Not a necessity**: notices could carry a sequence, as data does. The `pass` stays within exception 1, which bounds the losses by count |
+| Clock offsets with flows in one direction | **Refuted**: timestamped pings between hosts would give the other bound. The verdict is `not_exercised`, so no result is wrong |
+| A busy hang on an overloaded core | Accepted that it looks like a wait. **Refuted** that traffic must therefore stay: 0.4.0 left both within 10 P, and a switch without a core now [blocks a longer path](bugs/starved-switch-blocks-detour.md) |
+
+### Order arguments
+
+- **Recalls** (`ingress_recall.cc`): accepted. Two former hosts can hold unpinned packets of one flow only if the second got one during an open recall, and the pins are stored before that wait ends. A kill among the returns leaves a suffix returned, which keeps the order.
+- **TAP steering** (`tap_steering.h`): accepted, with one assumption. `TakenFrameLog::Settle` takes a counted frame for lost if neither its qdisc, when queried, nor its ring, at the ToR's next check, has it. A sender that stops between the steering program and the qdisc for that long could let its group move past one frame. That needs a stalled processor, and was not reproduced.
+
+### Promises that are weaker than in 0.4.0
+
+- `failover` no longer covers a switch that waits for a core, and is later for one that hangs in a busy loop on an overloaded core.
+- A TAP host whose port never becomes empty keeps a moved or revoked source address. The bound was twice `hold_timeout`.
+- Commands no longer follow a run directory to another file system.

@@ -16,7 +16,7 @@
   them, but also fails timely sends beside a clock that is 200 ms behind (`ClockOffsetMakesNoTimelySendLate`): the two runs leave the same times.
 - **Third attempt:** The hosts' packets carry their send times, and none arrives before it is sent. So the least delay from one machine to another bounds their offset on one side, and the reverse flow on the other. The merge uses that bound, plus
   1,000 ppm of the run for drift, as its margin. It also judges the first and the last send of the short bursts, whose times it has.
-- **Limit:** Without such flows, a late send and a timely one beside a slow clock leave the same evidence, so no checker can tell them apart. The verdict is then `not_exercised`, never `pass`. The switches' own timestamps could measure
+- **Limit:** Without such flows, a late send and a timely one beside a slow clock leave the same evidence, so the merge cannot tell them apart. The verdict is then `not_exercised`, never `pass`. Timestamped pings between the machines' hosts would give both bounds, and were not built. The switches' own timestamps could measure
   the offset on every link, but a verdict must not rest on the party that it judges.
 - **Cost:** One search of the graph whenever the set of stalled switches changes. Each rack's last send on each wire to another machine is read every 10
   periods, and takes about 70 bytes of evidence for each burst.
