@@ -47,6 +47,7 @@ The price is that a removed link never becomes quiet: 410 datagrams and 15 kB a 
 - **"A wake-up is cheap."** The first thread also woke on arrivals, at most twice a period. With 208 switches on 4 cores at 3.3 times their capacity, the threads took 13% of the CPU time, 72 µs for each wake-up. `perf` showed context switches at two thirds of the cost of the sends. An active thread now sleeps until its next round. A heartbeat can then wait 2 P to be read, so it counts for one period longer.
 - **"A late switch that hears nothing is like a paused one."** A switch trusts a repeated echo of its latest probe, since it has sent no later one. Behind an outgoing cut, a ToR with one batch in 30 P so kept the link for up to 28 P (simulated). Its own heartbeats now end that trust.
 - **"A resumed switch is late."** Its heartbeats could bring no link back, and only cost time. After a silence of the dead interval it sends none until its next probe.
+- **"Lateness may last for any time."** A switch without a core [kept its traffic](bugs/starved-switch-blocks-detour.md) although another path existed.
 - **"One more thread is free."** Under a limit of 32 tasks, `suvi up` failed, because the first switches' threads took the tasks of the last switches. A first process now creates its thread after 2 s or with its first data. A switch without one runs the agent between the steps of its batch.
 
 ## Results

@@ -67,6 +67,9 @@ class SwitchCore : private LinkListener {
   void ReadHeartbeats();
   // Tells the HeartbeatAgent when to run, unless a later period's batch comes first.
   void ScheduleHeartbeats();
+  // Heartbeats keep up the links of a neighbor that gets no core, which must not block other paths.
+  void AvoidStalledNeighbors();
+  [[nodiscard]] bool IsTransitPort(PortIndex port) const;
   void UpdateRoutes();
   void MeasureLoads();
   void ReleaseUnusedMemory();
@@ -103,6 +106,9 @@ class SwitchCore : private LinkListener {
   size_t record_count_ = 0;
   // Since the last kOverload event.
   Duration overload_time_{};
+
+  // The longest recent time between two batches, which decays.
+  Duration longest_gap_{};
 
   // As FinishBatch last returned it.
   TimePoint deadline_;

@@ -151,6 +151,33 @@ TEST(HeartbeatTest, LateSwitchesSendOneOnEachLinkInTwoPeriodsAndThenStop) {
   EXPECT_EQ(count, 0);
 }
 
+// The spines of its plane have no other hop into its pod, and the senders must learn of that.
+TEST(HeartbeatTest, SwitchThatRarelyRunsGetsNoTransitTrafficUntilItRecovers) {
+  TestFabric fabric(BuildTestClos());
+  ScriptedHosts hosts(fabric);
+  fabric.WaitUntilConverged();
+  const auto count_packets = [&] {
+    return fabric.GetWire("spine-0-0:agg-1-0").tx_data_packets.Get() +
+           fabric.GetWire("spine-0-1:agg-1-0").tx_data_packets.Get();
+  };
+  const auto send_packets = [&](int round_count) {
+    for (int round = 0; round < round_count; ++round) {
+      hosts.Send(0, 4, 20);
+      fabric.RunFor(10ms);
+    }
+  };
+  DelayBatches(fabric, "agg-1-0", 100ms);
+  fabric.RunFor(150ms);
+  send_packets(40);
+  EXPECT_EQ(count_packets(), 0);
+  EXPECT_EQ(hosts.CountMissingPackets(), 0);
+  EXPECT_EQ(CountLinkFailures(fabric), 0);
+  fabric.model().duty_cycles.clear();
+  fabric.RunFor(150ms);
+  send_packets(10);
+  EXPECT_GT(count_packets(), 0);
+}
+
 // The flags that it last sent may be out of date.
 TEST(HeartbeatTest, HealedLinkOfALateSwitchWaitsForItsProbe) {
   TestFabric fabric(BuildTestClos());

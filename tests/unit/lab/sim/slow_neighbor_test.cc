@@ -1,6 +1,5 @@
 // A neighbor that runs rarely, or is far away, must not stop a flow or cost its packets.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "core/routing/route_table.h"
 #include "lab/sim/scripted_hosts.h"
@@ -159,9 +158,8 @@ TEST(SlowNeighborTest, SwitchWithoutACoreIsLeftForAnEquallyShortPath) {
   EXPECT_TRUE(AvoidsSwitchWithoutACore("{name: x}", "'a:x', 'x:b'"));
 }
 
-TEST(KnownIssueTest, SwitchWithoutACoreIsLeftForALongerPath) {
-  const bool is_avoided = AvoidsSwitchWithoutACore("{name: x}, {name: y}", "'a:x', 'x:y', 'y:b'");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_avoided), "is_avoided");
+TEST(SlowNeighborTest, SwitchWithoutACoreIsLeftForALongerPath) {
+  EXPECT_TRUE(AvoidsSwitchWithoutACore("{name: x}, {name: y}", "'a:x', 'x:y', 'y:b'"));
 }
 
 }  // namespace
