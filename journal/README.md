@@ -77,3 +77,4 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [custody-status.md](custody-status.md) | Traffic hosts read custody from the ToR |
 | [simulation-models.md](simulation-models.md) | The network model and the machine model |
 | [simulated-cpu-time.md](simulated-cpu-time.md) | Virtual cores, batch costs and the overload check |
+| [wait-samples.md](wait-samples.md) | Recording where packets wait, and when the page names a fault |

@@ -103,6 +103,19 @@ def test_snapshot_of_hard_links_names_no_fabric(fabric: Fabric) -> None:
     assert fabric.run("down", "--run-dir", moved).stdout == "12 switches stopped\n"
 
 
+def test_down_stops_a_fabric_whose_owner_record_has_no_birth_time(fabric: Fabric) -> None:
+    """Release 0.4.0 writes that record, and a package upgrade removes its `down`."""
+    record = fabric.run_directory / "fabric/fabric.owner"
+    path = fabric.run_directory.resolve()
+
+    def format_id(file: Path | str) -> str:
+        return f"{os.stat(file).st_dev}:{os.stat(file).st_ino}"
+
+    record.write_text(f"{format_id(path)} {format_id(path.parent)} "
+                      f'{format_id("/proc/self/ns/mnt")}:{format_id("/")} 0:0 "{path}/"')
+    assert fabric.run("down").stdout == "12 switches stopped\n"
+
+
 def test_fabric_follows_a_renamed_run_directory(fabric: Fabric) -> None:
     moved = fabric.run_directory.rename(fabric.directory / "moved")
     assert fabric.run("down", "--run-dir", moved).stdout == "12 switches stopped\n"

@@ -36,12 +36,19 @@ constexpr const char* kOwnerFileName = "fabric.owner";
 // Most commands hold the DirectoryLock for less time.
 constexpr std::chrono::milliseconds kResumptionInterval{100};
 
-// Returns the device, the inode and the birth time, which tells a reused inode; zeros if missing.
+// Returns the device and the inode, or zeros if the file is missing.
 std::string GetFileId(const fs::path& path) {
+  struct stat status = {};
+  stat(path.c_str(), &status);
+  return fmt::format("{}:{}", status.st_dev, status.st_ino);
+}
+
+// The same with the birth time, which tells a reused inode.
+std::string GetUniqueFileId(const fs::path& path) {
   struct statx status = {};
-  statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status);
-  return fmt::format("{}:{}:{}:{}.{}", status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
-                     status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+  statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status);
+  return fmt::format("{}:{}.{}", GetFileId(path), status.stx_btime.tv_sec,
+                     status.stx_btime.tv_nsec);
 }
 
 // Returns the root of the mount that holds `path`, or would hold it if it existed.
@@ -67,7 +74,7 @@ struct RunDirectoryIdentity {
 
 RunDirectoryIdentity GetIdentity(const fs::path& run_directory) {
   const fs::path path = fs::weakly_canonical(fs::absolute(run_directory)) / "";
-  return {GetFileId(path), GetFileId(path.parent_path().parent_path()),
+  return {GetUniqueFileId(path), GetFileId(path.parent_path().parent_path()),
           GetFileId("/proc/self/ns/mnt") + ":" + GetFileId("/"), GetFileId(FindMountRoot(path)),
           path};
 }
