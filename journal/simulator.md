@@ -1,5 +1,7 @@
 # The simulator's model and its speed
 
+This entry is about the machine model. [The network model](simulation-models.md) and [CPU time](simulated-cpu-time.md) came later.
+
 ## Problem
 The simulator has two jobs with opposite needs. The campaign runs 100,000 fabrics of about ten
 switches, so a run may cost milliseconds. The reference shape at 1 Gbit/s moves 360,000 packets in

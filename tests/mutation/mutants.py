@@ -92,6 +92,10 @@ MUTANTS: dict[str, list[Edit]] = {
     "lateness_causes_no_probe_fallback": [
         Edit("core/switch/switch_core.cc", "links_[port].IsLate() ? wait", "false ? wait"),
     ],
+    "resequenced_packets_wait_for_their_release": [
+        Edit("core/transport/egress.cc", "packet->ready_time = active.release_time =",
+             "active.release_time ="),
+    ],
     "own_stall_is_no_silence": [
         Edit(MONITOR, "is_latest = times.echo == sent_timestamp_", "is_latest = false"),
     ],
