@@ -39,7 +39,19 @@ A frame that is partly written when the ToR dies must be finished by the next pr
 | Store the rest of the frame after the write | A kill between the write and the store leaves a stream that can never be framed again |
 | Store each write before it | A second copy of every byte |
 | Wait for the ingress ToR to send the packet again | It may have given the packet up |
-| **Never end a write within a frame** | Chosen. `unix_stream_sendmsg` queues buffers of at least 32 KB, or half the send buffer, whole or not at all. Of 80,000 writes of up to 32,000 bytes to a reader of random amounts, none was partial, on Linux 6.1 and 7.3 |
+| **Never end a write within a frame** | Chosen. `unix_stream_sendmsg` queues buffers of over 35 KB, or half the send buffer, whole or not at all. Of 80,000 writes of up to 32,000 bytes to a reader of random amounts, none was partial, on Linux 6.1 and 7.3 |
+
+The price is more calls. Writing 154 frames of 1,518 bytes to a socket pair took, in ns for each frame (medians, three runs on a busy virtual machine):
+
+| Write size | ns |
+|---|---|
+| One write, which can end within a frame | 125 to 144 |
+| At most 32 KB, the first choice | 200 to 227 |
+| The same in one `sendmmsg` | 193 to 214 |
+| **At most 34 KB** | 154 to 198 |
+| The same in one `sendmmsg`, which would swallow the `ECONNRESET` that counts unread frames | 135 to 155 |
+
+So the calls were not the main cost. By the kernel's source, a buffer just under 32 KB takes 7 pages in three allocations, and a larger one 8 in one.
 
 This also deleted the handover's transfer of a partly written frame, so both kinds of start restore a port with the same code. No manual page promises
 the kernel's behavior, so the port checks each result, and closes the connection rather than continue a damaged stream.
@@ -65,4 +77,24 @@ A ToR that is killed between `accept` and `sendmsg` closes that connection, befo
 be killed before it has shared the result. A holder that accepted would move the window into the holder, and make each connection wait for it.
 
 ## Measurements
-To be completed.
+On four cores of a virtual machine that other work kept saturated, with Linux 7.3.
+
+| `bench/tor_crashes.py` on `small`, 70% load | ToR kills | Holder kills | Packets received | Lost | Connections closed |
+|---|---|---|---|---|---|
+| 0.4.0, 20 Mbit/s, 20 s, two runs | 602; 544 | | 1.43 million | 99,241; 92,916 | |
+| With holders, the same | 446; 462 | | 1.53 million | 0 | |
+| 0.4.0, 100 Mbit/s, 15 s | 276 | | 5.7 million | 26,558 | 1,012 |
+| With holders, the same | 236 | | 5.7 million | 0 | 0 |
+| With holders, 100 Mbit/s, 80 s | 1,330 | 76 | 30.7 million | 0 | 0 |
+| With holders, 20 Mbit/s, 130 s | 2,912, of which 934 during a start | 126 | 10.0 million | 0 | 0 |
+
+What was lost now waits. Every ToR dies about once a second there, and the fabric then carries less than the offered load, so the hosts' backlog grows: the median delay in the 20 s runs
+rose from 0.5 and 0.7 s to 2.6 and 2.0 s, and was 32 s in the last run.
+
+TAP hosts with blocking UDP senders lost nothing in three runs each: of 120,000 datagrams in 30 kills, of 2 million in 30 kills at 10 Gbit/s, and of 15,000 with the launcher and the ToR killed together.
+
+| Cost | Result |
+|---|---|
+| `suvi fault restart` of a ToR with 16 hosts, median of 40, three alternating runs | 27.5 to 33.6 ms before; 25.2 to 35.6 ms with the request to the holders |
+| `suvi up` of 12 switches | 0.64 to 0.68 s before; 0.67 to 0.70 s |
+| 32,768 stream hosts on 256 ToRs, under `ulimit -n 1024` | Each holder has 257 threads and 17 MB of private memory. A new one has copied all ports within 1.6 s |

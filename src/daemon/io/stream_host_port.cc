@@ -37,13 +37,14 @@ int GetBufferSize(double batch_size) {
 }
 
 // Linux queues a write to a Unix stream socket in buffers that it allocates whole or not at all.
-// Each takes at least 32 KB, or half the send buffer less 64 bytes (unix_stream_sendmsg).
+// Each takes 32 KB of pages and a head of over 3 KB, or half the send buffer less 64 bytes
+// (unix_stream_sendmsg). A write that reaches into the head gets its pages in one allocation.
 size_t GetAtomicWriteSize(const FileDescriptor& socket, int buffer_size) {
   SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size);
   socklen_t option_size = sizeof buffer_size;
   CheckSystemCall(getsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &buffer_size, &option_size),
                   "getsockopt");
-  const size_t size = std::min(32 << 10, buffer_size / 2 - 64);
+  const size_t size = std::min(34 << 10, buffer_size / 2 - 64);
   if (size < kLengthPrefixSize + kEthernetHeaderSize + kMaxHostMtu) {
     throw OperationError(fmt::format(
         "net.core.wmem_max is {}, but a stream port needs at least 16384", buffer_size / 2));

@@ -248,20 +248,23 @@ TEST_F(StreamHostPortTest, SuccessorContinuesAPartlyReadFrameAndABlockedWrite) {
 }
 
 TEST_F(StreamHostPortTest, NoWriteEndsWithinAFrame) {
-  const FileDescriptor client = ConnectClient(path);
-  BeginBatch(true);
   Random random(1);
-  size_t unread_size = 0;
-  for (int round = 0; round < 2000; ++round) {
-    std::vector frames(1 + random.DrawBelow(100),
-                       EncodeFrame(std::string(1 + random.DrawBelow(kMaxHostMtu), 'x')));
-    unread_size += WriteFrames(frames) * frames[0].size();
-    int queued_size = 0;
-    ASSERT_EQ(ioctl(client.get(), FIONREAD, &queued_size), 0);
-    ASSERT_EQ(queued_size, unread_size);
-    std::string buffer(1 + random.DrawBelow(100'000), '\0');
-    unread_size -=
-        std::max<ssize_t>(recv(client.get(), buffer.data(), buffer.size(), MSG_DONTWAIT), 0);
+  for (const double batch_size : {0.0, 1e6}) {
+    const FileDescriptor client = ConnectClient(path);
+    BeginBatch(true);
+    StreamHostPort writer(path, batch_size, kHoldTimeout, storage.Get(), port.ExportState());
+    size_t unread_size = 0;
+    for (int round = 0; round < 1000; ++round) {
+      std::string frame = EncodeFrame(std::string(1 + random.DrawBelow(kMaxHostMtu), 'x'));
+      const std::vector frames(1 + random.DrawBelow(100), iovec{frame.data(), frame.size()});
+      unread_size += writer.WriteFrames(frames) * frame.size();
+      int queued_size = 0;
+      ASSERT_EQ(ioctl(client.get(), FIONREAD, &queued_size), 0);
+      ASSERT_EQ(queued_size, unread_size);
+      ASSERT_GT(queued_size, 0);
+      std::string buffer(1 + random.DrawBelow(100'000), '\0');
+      unread_size -= recv(client.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+    }
   }
 }
 
