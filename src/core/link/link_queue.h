@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/link/datagram_writer.h"
+#include "core/wire/data_record.h"
 
 namespace suvi {
 
@@ -36,7 +37,7 @@ class LinkQueue {
     return size;
   }
 
-  // Takes the packet, and discards it if its queue is full.
+  // Takes the packet. If its queue is full, it discards that or another one.
   void Push(Packet* packet) { Push(packet, context_.now); }
   void Push(Packet* packet, TimePoint queue_time) {
     const SwitchLimits& limits = context_.limits;
@@ -44,7 +45,8 @@ class LinkQueue {
     if (count >= (IsData(*packet) ? limits.transit_buffer : limits.ack_buffer)) {
       // A slow switch fills its queue without any wait, and only a delay shrinks a window for good.
       has_overflowed_ |= IsData(*packet);
-      return Discard(packet);
+      if (!DisplacesFirstRecord(*packet)) return Discard(packet);
+      Discard(Pop(data_));
     }
     ++count;
     packet->queue_time = queue_time;
@@ -162,6 +164,17 @@ class LinkQueue {
 
   [[nodiscard]] bool IsTransitData(const Packet& packet) const {
     return is_tor_ && IsData(packet) && RoutedRecord(packet.output()).visited_count() > 1;
+  }
+
+  // A late switch keeps the first copies of each batch, and a retry can lose to them every time.
+  // But only a channel's oldest packet lets the others be delivered.
+  [[nodiscard]] bool DisplacesFirstRecord(const Packet& packet) const {
+    const auto is_oldest = [](const Packet& copy) {
+      const std::optional<DataRecord> data = ParseDataRecord(RoutedRecord(copy.output()));
+      return data && data->header.sequence == data->header.base;
+    };
+    return IsData(packet) && (packet.output()[0] & kStallFlag) != 0 && is_oldest(packet) &&
+           IsData(*data_.front()) && !is_oldest(*data_.front());
   }
 
   size_t& GetCount(const Packet& packet) { return IsData(packet) ? data_count_ : control_count_; }

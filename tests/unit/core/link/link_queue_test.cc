@@ -63,6 +63,34 @@ TEST_F(LinkQueueTest, AcknowledgmentPassesDataButARequestDoesNot) {
   EXPECT_EQ(queue_.byte_count(), 0);
 }
 
+TEST_F(LinkQueueTest, OldestPacketOfAChannelPassesTheFullQueueOfALateSwitch) {
+  const auto push = [&](uint64_t sequence, bool has_waited_in_stall) {
+    std::array<uint8_t, kMaxDataHeaderSize + kMaxVisitedSize> buffer{};
+    uint8_t* end = &buffer[kMaxDataHeaderSize];
+    const size_t header_size = PrependDataHeader(
+        1, {.ingress_incarnation = 1, .egress_incarnation = 1, .sequence = sequence, .base = 1},
+        end);
+    uint8_t* record = end - header_size;
+    if (has_waited_in_stall) record[0] |= kStallFlag;
+    queue_.Push(context.pool.CopyRecord({record, AppendVisited(record, header_size, 0)}));
+  };
+  for (size_t index = 0; index <= limits_.transit_buffer; ++index) push(2 + index, true);
+  push(1, /*has_waited_in_stall=*/false);
+  push(1, /*has_waited_in_stall=*/true);
+  EXPECT_EQ(GetDiscardCount(), 3);
+  std::vector<uint64_t> sequences;
+  PacketQueue extracted;
+  queue_.RequireCheck();
+  queue_.ExtractIf(
+      0, [](const Packet&) { return true; }, extracted);
+  extracted.ForEach([&](const Packet& packet) {
+    sequences.push_back(ParseDataRecord(RoutedRecord(packet.output())).value().header.sequence);
+  });
+  ASSERT_EQ(sequences.size(), limits_.transit_buffer);
+  EXPECT_EQ(sequences.front(), 3);
+  EXPECT_EQ(sequences.back(), 1);
+}
+
 TEST_F(LinkQueueTest, FullQueueDiscardsDataButTakesARequest) {
   Push(limits_.transit_buffer + 1);
   Push(1, RecordType::kAckRequest);

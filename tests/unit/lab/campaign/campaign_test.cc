@@ -1,7 +1,6 @@
 #include "lab/campaign/campaign.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "lab/campaign/scenario_run.h"
 
@@ -69,11 +68,10 @@ TEST(ScenarioTest, LateBatchesBreakNoInvariant) {
   }
 }
 
-TEST(KnownIssueTest, NewPacketsDoNotDisplaceEveryRetryBesideTimelyHeartbeats) {
+TEST(ScenarioTest, NewPacketsDoNotDisplaceEveryRetryBesideTimelyHeartbeats) {
   Scenario scenario = GenerateScenario(2'020'050'178, ScenarioVariant::kSlowChecks);
   scenario.model.heartbeats_preempt = true;
-  const std::optional<std::string> violation = RunScenario(scenario).violation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "no progress");
+  EXPECT_EQ(RunScenario(scenario).violation, std::nullopt);
 }
 
 TEST(ScenarioTest, ReplayGivesTheSameEvents) {
