@@ -135,7 +135,7 @@ This covers the changes since release 0.4.0. All decisions are model-labelled. A
 
 | Change | Finding | Now |
 |---|---|---|
-| The seed of `NewPacketsDoNotDisplaceEveryRetry` failed beside timely heartbeats, which then moved to a campaign variant of their own | **Weaker**: the daemon's heartbeats are timely, and no test ran that variant | The seed also runs with them, and [fails](bugs/retries-stall-beside-heartbeats.md). `LateBatchesCampaignTest` runs 100 seeds |
+| The seed of `NewPacketsDoNotDisplaceEveryRetry` failed beside timely heartbeats, which then moved to a campaign variant of their own | **Weaker**: the daemon's heartbeats are timely, and no test ran that variant | The seed also runs with them, and showed [a stall](bugs/retries-stall-beside-heartbeats.md), which is fixed. `LateBatchesCampaignTest` runs 100 seeds |
 | `LateTorInputTest` was deleted with the input budget | **Weaker**: nothing checked that a late ToR exempts a TAP port | Written again for the service limit. Without the exemption it accepts 7% instead of 100% |
 | `OnlyALinkThatIsLossierThanItsPeersIsAvoided` waited up to 31 P more for the link's return | **Weaker**, although a mistaken grade can fail the earlier form | The earlier form passes, and is restored |
 | `RemovedLinkSendsASteadyStream` replaces two tests of keepalives | **Weaker** twice. A removed link never becomes quiet, by design. The case of a repair that only one end has heard was lost | `StreamContinuesAfterOnlyOneEndHasHeardARepair` |
@@ -172,7 +172,7 @@ No test bounds the heartbeat thread's CPU time, which replaces the limit of 64 k
 | A kill between `accept` and `sendmsg` | **Not a necessity.** A shared descriptor table has no such window, and was [rejected for its costs](port-holders.md). It is within the earlier exception 1 |
 | Notices after a wipe | **Not a necessity**: notices could carry a sequence, as data does. The `pass` stays within exception 1, which bounds the losses by count |
 | Clock offsets with flows in one direction | **Refuted**: timestamped pings between hosts would give the other bound. The verdict is `not_exercised`, so no result is wrong |
-| A busy hang on an overloaded core | Accepted that it looks like a wait. **Refuted** that traffic must therefore stay: 0.4.0 left both within 10 P, and a switch without a core now [blocks a longer path](bugs/starved-switch-blocks-detour.md) |
+| A busy hang on an overloaded core | Accepted that it looks like a wait. **Refuted** that traffic must therefore stay: 0.4.0 left both within 10 P, and a switch without a core [blocked a longer path](bugs/starved-switch-blocks-detour.md) without a bound. It is now left after 32 P |
 
 ### Order arguments
 
@@ -181,6 +181,7 @@ No test bounds the heartbeat thread's CPU time, which replaces the limit of 64 k
 
 ### Promises that are weaker than in 0.4.0
 
-- `failover` no longer covers a switch that waits for a core, and is later for one that hangs in a busy loop on an overloaded core.
+- `failover` no longer covers a switch that waits for a core, and is later for one that hangs in a busy loop on an overloaded core. If the only other path is longer, the longest delivery gap is 35 P, against 6 P without heartbeats.
+  A switch that runs once in 30 P keeps its traffic: the gap is 48 P, and flows of 1.5 s take 3.3 s (simulated).
 - A TAP host whose port never becomes empty keeps a moved or revoked source address. The bound was twice `hold_timeout`.
 - Commands no longer follow a run directory to another file system.
