@@ -135,7 +135,7 @@ def test_raw_tcp_datagrams_beside_fragments_without_known_ports_are_reassembled(
         assert sorted(receive_numbers(receiver, 64)) == list(range(64))
 
 
-def test_datagram_does_not_wait_for_its_last_fragment_on_a_slow_link(start_fabric) -> None:
+def test_datagram_without_its_last_fragment_arrives_and_delays_no_other_flow(start_fabric) -> None:
     fabric = start_fabric(link_rate="2Mbit")
     _, address = add_namespaces(fabric, 0, 1)
     ping(fabric, 0, address)
@@ -147,7 +147,7 @@ def test_datagram_does_not_wait_for_its_last_fragment_on_a_slow_link(start_fabri
             sender.sendto(struct.pack("!BBHHHBBH4s4sHH4x", 0x45, 0, 0, port, flags, 64,
                                       socket.IPPROTO_UDP, 0, bytes(4), socket.inet_aton(address),
                                       port, UDP_PORT), (address, 0))
-        assert [struct.unpack_from("!H", receiver.recv(100), 20)[0] for _ in range(2)] == [1, 2]
+        assert [struct.unpack_from("!H", receiver.recv(100), 20)[0] for _ in range(2)] == [2, 1]
 
 
 @REQUIRES_DROP_COUNTERS

@@ -11,10 +11,9 @@ namespace {
 
 // With one more fragment of each queue, and as many again after a restart, that is at most 64.
 constexpr size_t kMaxOvertakingCount = 24;
-// A host produces the fragments of a datagram in one call. This covers a processor that the
-// hypervisor has taken away, and 64 frame times of a throttled queue at 2 Mbit/s.
-constexpr Duration kFragmentTimeout = std::chrono::milliseconds(500);
 constexpr size_t kMaxDatagramCount = 128;
+
+}  // namespace
 
 uint16_t GetDatagramId(Ipv4Packet packet) {
   return LoadInteger<uint16_t>(&packet.bytes()[kIpv4IdOffset]);
@@ -23,8 +22,6 @@ uint16_t GetDatagramId(Ipv4Packet packet) {
 bool HasMoreFragments(Ipv4Packet packet) {
   return (LoadInteger<uint16_t>(&packet.bytes()[offsetof(iphdr, frag_off)]) & IP_MF) != 0;
 }
-
-}  // namespace
 
 std::vector<OpenDatagrams::Datagram>::iterator OpenDatagrams::FindDatagram(Ipv4Packet packet) {
   const FlowKey key = GetFlowKey(packet);
@@ -38,8 +35,8 @@ void OpenDatagrams::AddDatagram(const Datagram& datagram) {
   datagrams_.push_back(datagram);
 }
 
-FlowKey OpenDatagrams::AddFragment(Ipv4Packet packet, size_t queue_index, size_t destination,
-                                   TimePoint now) {
+OpenDatagrams::Match OpenDatagrams::AddFragment(Ipv4Packet packet, size_t queue_index,
+                                                size_t destination, TimePoint now) {
   FlowKey key = GetFlowKey(packet);
   const auto datagram = FindDatagram(packet);
   const bool is_known = datagram != datagrams_.end();
@@ -56,12 +53,14 @@ FlowKey OpenDatagrams::AddFragment(Ipv4Packet packet, size_t queue_index, size_t
       ++other.overtaking_count;
     }
   }
-  if (HasMoreFragments(packet)) {
-    AddDatagram({key, GetDatagramId(packet), queue_index, destination, now});
+  // A datagram whose last fragment comes first is listed only so that its first is known.
+  if (HasMoreFragments(packet) || !is_known) {
+    AddDatagram({key, GetDatagramId(packet), queue_index, destination,
+                 HasMoreFragments(packet) ? now : kNever});
   }
   fragment_queues_.set(queue_index);
   UpdateAwaitedQueues();
-  return key;
+  return {key, !is_known && !packet.is_later_fragment()};
 }
 
 void OpenDatagrams::Reopen(Ipv4Packet packet, const FlowKey& key, size_t queue_index,

@@ -8,6 +8,13 @@
 
 namespace suvi {
 
+// How long a port waits for the rest of a datagram. A host produces that in one call, so this
+// covers a thread without a processor, and 64 frame times of a throttled queue at 2 Mbit/s.
+inline constexpr Duration kFragmentTimeout = std::chrono::milliseconds(500);
+
+uint16_t GetDatagramId(Ipv4Packet packet);
+bool HasMoreFragments(Ipv4Packet packet);
+
 // The IP datagrams of which a TAP port has read the first fragment, and not yet the last.
 //
 // Linux silently discards a datagram if over 64 other fragments of its source come between two of
@@ -16,9 +23,15 @@ namespace suvi {
 // port stops reading their fragments until it has the datagram's next.
 class OpenDatagrams {
  public:
-  // Records a fragment that was read. Returns the key of its flow, whose ports are zero for a later
-  // fragment of an unknown datagram.
-  FlowKey AddFragment(Ipv4Packet packet, size_t queue_index, size_t destination, TimePoint now);
+  struct Match {
+    // Of the fragment's flow. The ports are zero for a later fragment of an unknown datagram.
+    FlowKey key;
+    // It is a first fragment, and no other of its datagram was read before it.
+    bool begins_datagram = false;
+  };
+
+  // Records a fragment that was read.
+  Match AddFragment(Ipv4Packet packet, size_t queue_index, size_t destination, TimePoint now);
   // For a frame that is no fragment.
   void AddOtherFrame(size_t queue_index) { fragment_queues_.reset(queue_index); }
   // Lists the datagram of a recovered later fragment, whose first may have left, as open.

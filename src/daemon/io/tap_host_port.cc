@@ -312,7 +312,7 @@ void TapHostPort::BeginBatch(TimePoint now) {
     input_->ReleaseMemory();
     memory_release_time_ = kNever;
   }
-  if (reader_) reader_->BeginBatch();
+  reader_ ? reader_->BeginBatch() : input_->ReleaseHeldFragments();
   if (!monitor_) return;
   if (device_->properties.is_owned && !device_->properties.has_backpressure) {
     // The backlog must show the host's rate even while the switch takes no frame.

@@ -29,25 +29,23 @@ TapInputQueue::TapInputQueue(const Limits& limits, FlowFilter can_accept_flow,
       can_accept_flow_(std::move(can_accept_flow)),
       get_destination_(std::move(get_destination)),
       store_(storage, limits.max_frame_size, limits.capacity / GetCharge(0)) {
-  for (const Entry entry : store_.Recover()) RecoverEntry(entry);
+  for (Slot* slot : store_.Recover()) RecoverSlot(slot);
   if (const auto read = store_.GetInterruptedRead()) {
     AddFrames(read->first, read->second, empty() ? GetMonotonicTime() : last_push_time_);
   }
 }
 
-void TapInputQueue::RecoverEntry(Entry entry) {
-  const Bytes frame = store_.GetFrame(*entry);
-  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(frame);
-  if (packet && packet->is_later_fragment()) {
+void TapInputQueue::RecoverSlot(Slot* slot) {
+  last_push_time_ = slot->push_time;
+  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(store_.GetFrame(*slot));
+  if (Flow* flow = ClassifyFrame(packet, slot->queue_index)) return AppendEntry(*flow, slot);
+  if (packet->is_later_fragment()) {
     FlowKey key = GetFlowKey(*packet);
-    key.source_port = entry->source_port;
-    key.destination_port = entry->destination_port;
-    open_datagrams_.Reopen(*packet, key, entry->queue_index, get_destination_(key),
-                           entry->push_time);
+    key.source_port = slot->source_port;
+    key.destination_port = slot->destination_port;
+    open_datagrams_.Reopen(*packet, key, slot->queue_index, get_destination_(key), slot->push_time);
   }
-  const auto [flow, is_fragment] = ClassifyFrame(frame, entry->queue_index, entry->push_time);
-  AppendEntry(flow, entry, is_fragment);
-  last_push_time_ = entry->push_time;
+  AddFragment(slot, *packet, MatchFragment(*packet, slot->queue_index, slot->push_time));
 }
 
 void TapInputQueue::HandleStall(Duration duration) {
@@ -91,32 +89,54 @@ TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key) {
 }
 
 // Frames that are not IPv4 share the empty key.
-std::pair<TapInputQueue::Flow&, bool> TapInputQueue::ClassifyFrame(Bytes frame, size_t queue_index,
-                                                                   TimePoint now) {
-  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(frame);
+TapInputQueue::Flow* TapInputQueue::ClassifyFrame(std::optional<Ipv4Packet> packet,
+                                                  size_t queue_index) {
+  if (packet && packet->is_fragment()) return nullptr;
   const FlowKey key = packet ? GetFlowKey(*packet) : FlowKey();
-  if (packet && packet->is_fragment()) {
-    Flow& flow =
-        GetFlow(open_datagrams_.AddFragment(*packet, queue_index, get_destination_(key), now));
-    flow.destination = get_destination_(flow.key);
-    return {flow, true};
-  }
   open_datagrams_.AddOtherFrame(queue_index);
+  if (!held_fragments_.empty()) AppendFragments(held_fragments_.ReleaseBefore(key));
   Flow& flow = GetFlow(key);
   flow.uses_ecn |= packet && packet->is_ecn_capable();
-  return {flow, false};
+  return &flow;
 }
 
-void TapInputQueue::AppendEntry(Flow& flow, Entry entry, bool is_fragment) {
-  if (is_fragment) {
-    fragments_.emplace(std::pair(flow.destination, entry->serial), &flow);
+OpenDatagrams::Match TapInputQueue::MatchFragment(Ipv4Packet packet, size_t queue_index,
+                                                  TimePoint now) {
+  return open_datagrams_.AddFragment(packet, queue_index, get_destination_(GetFlowKey(packet)),
+                                     now);
+}
+
+void TapInputQueue::AddFragment(Slot* slot, Ipv4Packet packet, const OpenDatagrams::Match& match) {
+  AppendFragments(held_fragments_.Add({match.key, slot}, packet,
+                                      match.begins_datagram && slot->queue_index != kUnpausedQueue,
+                                      get_destination_(match.key)));
+}
+
+void TapInputQueue::ExpireDatagrams(size_t queue_index, TimePoint now) {
+  open_datagrams_.Expire(queue_index, now);
+  if (!held_fragments_.empty()) AppendFragments(held_fragments_.Expire(queue_index, now));
+}
+
+void TapInputQueue::ReleaseHeldFragments() {
+  while (!held_fragments_.empty()) AppendFragments(held_fragments_.ReleaseAny());
+}
+
+void TapInputQueue::AppendFragments(const HeldFragments::Fragments& fragments) {
+  for (const auto& [key, slot] : fragments) {
+    Flow& flow = GetFlow(key);
+    flow.destination = get_destination_(key);
+    AppendEntry(flow, slot);
+    fragments_.emplace(std::pair(flow.destination, last_position_), &flow);
     ++flow.fragment_count;
   }
-  flow.entries.push_back(entry);
-  const size_t charge = GetCharge(entry->frame_size);
+}
+
+void TapInputQueue::AppendEntry(Flow& flow, Slot* slot) {
+  flow.entries.push_back({slot, ++last_position_});
+  const size_t charge = GetCharge(slot->frame_size);
   flow.byte_count += charge;
   byte_count_ += charge;
-  backlogs_[entry->queue_index] += charge;
+  backlogs_[slot->queue_index] += charge;
 }
 
 size_t TapInputQueue::Push(const VirtioHeader& header, Bytes buffer, TimePoint now,
@@ -135,15 +155,18 @@ void TapInputQueue::AddFrames(const FrameSegmenter& read, size_t queue_index, Ti
     while (store_.unqueued_count() > 0) store_.Refuse(read);
     return;
   }
-  const auto [flow, is_fragment] = ClassifyFrame(read.buffer(), queue_index, now);
+  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(read.buffer());
+  Flow* flow = ClassifyFrame(packet, queue_index);
+  const OpenDatagrams::Match match =
+      flow != nullptr ? OpenDatagrams::Match{flow->key} : MatchFragment(*packet, queue_index, now);
   while (store_.unqueued_count() > 0) {
     while (is_unpaused && backlogs_[kUnpausedQueue] + GetCharge(store_.GetNextFrameSize(read)) >
                               limits_.capacity) {
       DropFromLargestFlows();
     }
-    if (const Entry entry = store_.Add(read, queue_index, now, flow.key)) {
-      AppendEntry(flow, entry, is_fragment);
-    }
+    Slot* slot = store_.Add(read, queue_index, now, match.key);
+    if (slot == nullptr) continue;
+    flow != nullptr ? AppendEntry(*flow, slot) : AddFragment(slot, *packet, match);
   }
 }
 
@@ -221,8 +244,8 @@ TapInputQueue::Flow& TapInputQueue::FindEarlierFlow(Flow& flow) {
 }
 
 TapInputQueue::Flow& TapInputQueue::FindEarlierFlowWithPorts(Flow& portless) {
-  const uint64_t serial = portless.entries.front()->serial;
-  if (std::exchange(portless_serial_, serial) != serial) {
+  const uint64_t position = portless.entries.front().position;
+  if (std::exchange(portless_position_, position) != position) {
     keys_with_ports_.clear();
     for (const auto& [key, flow] : flows_) {
       if (RemovePorts(key) == portless.key) keys_with_ports_.push_back(key);
@@ -230,7 +253,7 @@ TapInputQueue::Flow& TapInputQueue::FindEarlierFlowWithPorts(Flow& portless) {
   }
   for (; !keys_with_ports_.empty(); keys_with_ports_.pop_back()) {
     const auto entry = flows_.find(keys_with_ports_.back());
-    if (entry != flows_.end() && entry->second->HasEntryBefore(serial)) return *entry->second;
+    if (entry != flows_.end() && entry->second->HasEntryBefore(position)) return *entry->second;
   }
   return portless;
 }
@@ -238,8 +261,8 @@ TapInputQueue::Flow& TapInputQueue::FindEarlierFlowWithPorts(Flow& portless) {
 // A later fragment of an unknown datagram has no ports, and may be of any flow with its addresses
 // and protocol. So it neither passes those flows' frames, nor do they pass it.
 TapInputQueue::Flow& TapInputQueue::FindPredecessor(Flow& flow) {
-  const uint64_t serial = flow.entries.front()->serial;
-  if (flow.fragment_count > 0 && fragments_.contains({flow.destination, serial})) {
+  const uint64_t position = flow.entries.front().position;
+  if (flow.fragment_count > 0 && fragments_.contains({flow.destination, position})) {
     Flow& oldest = *fragments_.lower_bound({flow.destination, 0})->second;
     if (&oldest != &flow) return oldest;
   }
@@ -247,7 +270,7 @@ TapInputQueue::Flow& TapInputQueue::FindPredecessor(Flow& flow) {
   const auto entry = flows_.find(RemovePorts(flow.key));
   if (entry == flows_.end() || entry->second->fragment_count == 0) return flow;
   if (&*entry->second == &flow) return FindEarlierFlowWithPorts(flow);
-  return entry->second->HasEntryBefore(serial) ? *entry->second : flow;
+  return entry->second->HasEntryBefore(position) ? *entry->second : flow;
 }
 
 TapInputQueue::Flow& TapInputQueue::KeepFragmentOrder(Flow& flow) {
@@ -267,7 +290,7 @@ std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {
     Flow& flow = fragments_.empty() ? selected : KeepFragmentOrder(selected);
     last_push_time_ = flow.entries.front()->push_time;
     last_queue_index_ = flow.entries.front()->queue_index;
-    Bytes frame = store_.GetFrame(*flow.entries.front());
+    Bytes frame = store_.GetFrame(*flow.entries.front().slot);
     const bool is_taken = !SignalCongestion(flow, frame, now - last_push_time_, now);
     RemoveFirstEntry(flow, is_taken);
     if (flow.role == Role::kSuspended) ResumeIfEmpty(flows_.at(flow.key));
@@ -286,9 +309,9 @@ void TapInputQueue::RemoveFirstEntry(Flow& flow, bool is_taken) {
   backlogs_[entry->queue_index] -= charge;
   flow.entries.pop_front();
   if (flow.fragment_count > 0) {
-    flow.fragment_count -= fragments_.erase({flow.destination, entry->serial});
+    flow.fragment_count -= fragments_.erase({flow.destination, entry.position});
   }
-  store_.Remove(*entry, is_taken);
+  store_.Remove(*entry.slot, is_taken);
 }
 
 bool TapInputQueue::SignalCongestion(Flow& flow, Bytes& frame, Duration delay, TimePoint now) {

@@ -8,6 +8,7 @@
 #include <memory_resource>
 
 #include "core/wire/flow_hash.h"
+#include "daemon/io/held_fragments.h"
 #include "daemon/io/open_datagrams.h"
 #include "daemon/io/tap_frame_store.h"
 
@@ -27,7 +28,8 @@ using DestinationFunction = std::function<size_t(const FlowKey& flow)>;
 //
 // Only the frames of the device's kUnpausedQueue are dropped for lack of space or time. The caller
 // bounds the others by not reading their queues. The fragments for a destination leave in the order
-// of reading, so that the scheduler does not spread a datagram; see OpenDatagrams.
+// in which they were queued, so that the scheduler does not spread a datagram; see OpenDatagrams
+// and HeldFragments.
 class TapInputQueue {
  public:
   struct Limits {
@@ -51,12 +53,22 @@ class TapInputQueue {
   TapInputQueue& operator=(const TapInputQueue&) = delete;
   ~TapInputQueue() = default;
 
-  [[nodiscard]] bool empty() const { return byte_count_ == 0; }
+  [[nodiscard]] bool empty() const { return byte_count_ == 0 && held_fragments_.empty(); }
   // False if Pop would return nothing.
   [[nodiscard]] bool HasAcceptedFlow() const;
   // The bytes that the frames of a device queue count for.
   [[nodiscard]] size_t GetBacklog(size_t queue_index) const { return backlogs_[queue_index]; }
-  [[nodiscard]] OpenDatagrams& open_datagrams() { return open_datagrams_; }
+  [[nodiscard]] TapQueueSet GetYieldingQueues() const {
+    return open_datagrams_.GetYieldingQueues();
+  }
+  // The device queues from which the rest of a datagram must come.
+  [[nodiscard]] TapQueueSet ListAwaitedQueues() const {
+    return open_datagrams_.awaited_queues() | held_fragments_.ListQueues();
+  }
+  // Call it after each read from a device queue, also one without a result.
+  void ExpireDatagrams(size_t queue_index, TimePoint now);
+  // For a time in which the rest of a datagram cannot be read.
+  void ReleaseHeldFragments();
 
   // False while the input file cannot grow, unless the queue is empty.
   bool ReserveRead() { return empty() || store_.ReserveRead(); }
@@ -81,14 +93,22 @@ class TapInputQueue {
   void ReleaseMemory();
 
  private:
-  using Entry = TapFrameStore::Slot*;
+  using Slot = TapFrameStore::Slot;
+
+  struct Entry {
+    Slot* operator->() const { return slot; }
+
+    Slot* slot;
+    // Ascends in the order in which frames join their flows.
+    uint64_t position;
+  };
 
   // See suspended_flows_.
   enum class Role : uint8_t { kOrdinary, kRepresentative, kSuspended };
 
   struct Flow {
-    [[nodiscard]] bool HasEntryBefore(uint64_t serial) const {
-      return !entries.empty() && entries.front()->serial < serial;
+    [[nodiscard]] bool HasEntryBefore(uint64_t position) const {
+      return !entries.empty() && entries.front().position < position;
     }
 
     FlowKey key;
@@ -113,12 +133,15 @@ class TapInputQueue {
 
   [[nodiscard]] size_t GetCharge(size_t frame_size) const;
   Flow& GetFlow(FlowKey key);
-  // Returns the frame's flow, and whether it is a fragment.
-  std::pair<Flow&, bool> ClassifyFrame(Bytes frame, size_t queue_index, TimePoint now);
-  void RecoverEntry(Entry entry);
+  // Returns the flow of a frame that is no fragment, and null for a fragment.
+  Flow* ClassifyFrame(std::optional<Ipv4Packet> packet, size_t queue_index);
+  OpenDatagrams::Match MatchFragment(Ipv4Packet packet, size_t queue_index, TimePoint now);
+  void RecoverSlot(Slot* slot);
   // Adds the frames of `read` that the store has yet to get.
   void AddFrames(const FrameSegmenter& read, size_t queue_index, TimePoint now);
-  void AppendEntry(Flow& flow, Entry entry, bool is_fragment);
+  void AddFragment(Slot* slot, Ipv4Packet packet, const OpenDatagrams::Match& match);
+  void AppendFragments(const HeldFragments::Fragments& fragments);
+  void AppendEntry(Flow& flow, Slot* slot);
   // Returns false if the rejected front of `list` must stay in the rotation.
   bool SuspendFlow(FlowList& list);
   void ResumeIfEmpty(FlowList::iterator flow);
@@ -151,11 +174,14 @@ class TapInputQueue {
   // The others wait here in turn, so that their number adds no work. None of them is empty.
   std::map<size_t, FlowList> suspended_flows_;
   OpenDatagrams open_datagrams_;
-  // The flows of the queued fragments, by their destination and serial.
+  // Only of the device queues that can be paused. They count toward no backlog.
+  HeldFragments held_fragments_;
+  uint64_t last_position_ = 0;
+  // The flows of the queued fragments, by their destination and position.
   std::pmr::map<std::pair<size_t, uint64_t>, Flow*> fragments_{&memory_};
-  // The flows that FindEarlierFlowWithPorts has yet to examine for the frame with that serial.
+  // The flows that FindEarlierFlowWithPorts has yet to examine for the frame with that position.
   std::vector<FlowKey> keys_with_ports_;
-  uint64_t portless_serial_ = 0;
+  uint64_t portless_position_ = 0;
   Duration stall_time_{};
   // Nodes for reuse.
   FlowList free_flows_;

@@ -56,7 +56,7 @@ void TapQueueReader::AddToPoll(PollSet& poll_set, bool can_read) {
 void TapQueueReader::BeginBatch() {
   may_have_events_ |= events_ != 0;
   // Only a read shows that the wait for a fragment is in vain.
-  ready_queues_ |= input_.open_datagrams().awaited_queues() >> first_layout_index_;
+  ready_queues_ |= input_.ListAwaitedQueues() >> first_layout_index_;
   read_count_ = read_size_ = 0;
   is_input_file_full_ = false;
 }
@@ -68,8 +68,7 @@ size_t TapQueueReader::GetBacklogLimit(size_t layout_index) const {
 }
 
 TapQueueSet TapQueueReader::GetReadableQueues() const {
-  const TapQueueSet yielding_queues =
-      input_.open_datagrams().GetYieldingQueues() >> first_layout_index_;
+  const TapQueueSet yielding_queues = input_.GetYieldingQueues() >> first_layout_index_;
   TapQueueSet queues = ready_queues_ & ~yielding_queues;
   for (uint64_t bits = queues.to_ulong(); bits != 0; bits &= bits - 1) {
     const size_t index = std::countr_zero(bits);
@@ -93,6 +92,7 @@ bool TapQueueReader::ReadReadyQueues() {
       const size_t index = std::countr_zero(bits);
       if (GetLayoutIndex(index) != kUnpausedQueue && !input_.ReserveRead()) {
         is_input_file_full_ = true;
+        input_.ReleaseHeldFragments();
       } else if (!ReadQueue(index)) {
         ready_queues_.reset(index);
       }
@@ -112,7 +112,7 @@ bool TapQueueReader::ReadQueue(size_t index) {
     // A large segment can be cut into tiny frames.
     read_size_ += std::max(frame->size(), frame_count * kMaxTcpFrameHeaderSize);
   }
-  input_.open_datagrams().Expire(layout_index, now);
+  input_.ExpireDatagrams(layout_index, now);
   return frame.has_value();
 }
 

@@ -27,7 +27,8 @@ FileDescriptor OpenSocket(int family, int protocol = 0) {
 // A port on a new device tap0 of the thread's namespace.
 class TestPort {
  public:
-  explicit TestPort(bool has_hook_programs = true) {
+  explicit TestPort(bool has_hook_programs = true, bool may_have_backpressure = true) {
+    config_.host_ports[0].rate = Rate::FromBitsPerSecond(64e6);
     RecordTapPort(".", 0, "tap0");
     const TapRecord record = ReadTapRecord(".", 0).value();
     HostIoState state = TapHostPort::OpenDevice(record, config_, 0);
@@ -35,6 +36,7 @@ class TestPort {
       DetachHookPrograms(state.device_location.index, ReadTapRecord(".", 0)->sent_counter_id);
       state.device_properties.has_hook_programs = false;
     }
+    state.device_properties.has_backpressure &= may_have_backpressure;
     port.emplace(
         record, config_, storage_.Get(), [](const FlowKey& /*flow*/) { return true; },
         std::move(state));
@@ -143,6 +145,46 @@ TEST(TapHostPortTest, FramesThatAreWrittenDuringAChangeOfTheMacAddressArrive) {
               10'000);
     EXPECT_EQ(source.sll_pkttype, PACKET_HOST);
     EXPECT_EQ(test_port.CountUnreadFrames(), 0);
+  });
+}
+
+// Returns the number of the device's token buckets that have `rate` in the notation of tc.
+int CountTokenBuckets(const std::string& rate) {
+  const std::string command = "tc qdisc show dev tap0 | grep -c 'tbf.* rate " + rate + " '";
+  // NOLINTNEXTLINE(cert-env33-c)
+  const std::unique_ptr<FILE, int (*)(FILE*)> output(popen(command.c_str(), "r"), pclose);
+  std::array<char, 16> text{};
+  return std::stoi(fgets(text.data(), text.size(), output.get()));
+}
+
+TEST(TapHostPortTest, WithoutBackpressureAQueueIsThrottledUntilItsBacklogHasLeft) {
+  RunInNewNamespace([] {
+    TestPort test_port(/*has_hook_programs=*/true, /*may_have_backpressure=*/false);
+    // The port replaces the kernel's default qdiscs.
+    // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
+    ASSERT_EQ(std::system("tc qdisc delete dev tap0 root && ip address add 198.18.0.2/24 dev tap0"),
+              0);
+    const auto wait_for_buckets = [&](const std::string& rate, int count, bool takes_frames) {
+      for (int attempt = 0; attempt < 2000; ++attempt) {
+        test_port.RunBatch();
+        while (takes_frames && test_port.port->ReadFrame()) {
+        }
+        if (CountTokenBuckets(rate) == count) return true;
+      }
+      return false;
+    };
+    ASSERT_TRUE(wait_for_buckets("64Mbit", kTapQueueCount - 2, /*takes_frames=*/true));
+    const FileDescriptor sender = OpenSocket(AF_INET);
+    const int buffer_size = 8 << 20;
+    setsockopt(sender.get(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer_size, sizeof buffer_size);
+    const sockaddr_in gateway{AF_INET, htons(9), {inet_addr("198.18.0.1")}};
+    const std::array<char, 1400> payload{};
+    for (int count = 0; count < 300; ++count) {
+      sendto(sender.get(), payload.data(), payload.size(), 0,
+             reinterpret_cast<const sockaddr*>(&gateway), sizeof gateway);
+    }
+    EXPECT_TRUE(wait_for_buckets("1Mbit", 1, /*takes_frames=*/false));
+    EXPECT_TRUE(wait_for_buckets("64Mbit", kTapQueueCount - 2, /*takes_frames=*/true));
   });
 }
 

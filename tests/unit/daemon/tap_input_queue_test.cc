@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <ranges>
 
 #include "daemon/io/frame_buffer.h"
 #include "daemon/socket_test_support.h"
@@ -241,6 +242,7 @@ class BusyLink {
 
  private:
   void PopFrame() {
+    queue_.ExpireDatagrams(kFirstHashedQueue, now_);
     if (const std::optional<Bytes> frame = queue_.Pop(now_ += 1ms)) {
       storage_.CountFrame();
       ids_.push_back(LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]));
@@ -284,6 +286,63 @@ TEST(TapFragmentTest, InterleavedDatagramsOfOneFlowStayWithinTheReassemblyDistan
   }
   EXPECT_EQ(position, 160);
   EXPECT_LE(max_distance, 64);
+}
+
+// A thread loses its processor within a datagram, while another sends ten.
+TEST(TapFragmentTest, DatagramThatTheHostHasSpreadLeavesWhole) {
+  BusyLink link;
+  for (int index = 0; index < 20; ++index) link.PushFragment(/*port=*/1, /*id=*/100, index, 40);
+  for (int index = 0; index < 400; ++index) link.PushFragment(2, 1 + index / 40, index % 40, 40);
+  for (int index = 20; index < 40; ++index) link.PushFragment(/*port=*/1, /*id=*/100, index, 40);
+  const std::vector<uint16_t> ids = link.DrainIds();
+  EXPECT_EQ(ids.size(), 440);
+  EXPECT_TRUE(std::ranges::is_sorted(ids));
+}
+
+// Threads send on few sockets, and some datagrams lack a fragment. The port may not give a datagram
+// more fragments between two of its own than the host did, nor change the order of a flow.
+TEST(TapFragmentTest, PortSpreadsNoDatagramFurtherThanItsHost) {
+  using Distances = std::map<uint16_t, int>;
+  const auto measure_distances = [](const std::vector<uint16_t>& ids) {
+    Distances last_positions;
+    Distances distances;
+    for (int position = 0; const uint16_t id : ids) {
+      int& last_position = last_positions.try_emplace(id, ++position).first->second;
+      distances[id] = std::max(distances[id], position - std::exchange(last_position, position));
+    }
+    return distances;
+  };
+  constexpr int kPortCount = 3;
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    std::mt19937 random(seed);
+    BusyLink link;
+    std::vector<uint16_t> sent_ids;
+    // A datagram's port follows from its id. Each thread has an id, and its next fragment's index.
+    std::array<std::pair<uint16_t, int>, 4> threads{{{1, 0}, {2, 0}, {3, 0}, {4, 0}}};
+    for (uint16_t next_id = 5; next_id < 200;) {
+      auto& [id, index] = threads[random() % threads.size()];
+      for (size_t count = random() % 30; count > 0; --count) {
+        const bool is_whole = id % 7 == 0;
+        if (is_whole || index < 9 || random() % 20 != 0) {
+          link.PushFragment(1 + id % kPortCount, id, index, is_whole ? 1 : 10);
+          sent_ids.push_back(id);
+        }
+        if (is_whole || ++index == 10) std::tie(id, index) = std::pair(next_id++, 0);
+      }
+    }
+    std::vector<uint16_t> ids = link.DrainIds();
+    for (int port = 0; port < kPortCount; ++port) {
+      const auto has_port =
+          std::views::filter([&](uint16_t id) { return id % kPortCount == port; });
+      EXPECT_TRUE(std::ranges::equal(ids | has_port, sent_ids | has_port)) << seed;
+    }
+    for (auto* list : {&ids, &sent_ids})
+      std::erase_if(*list, [](uint16_t id) { return id % 7 == 0; });
+    Distances host_distances = measure_distances(sent_ids);
+    for (const auto& [id, distance] : measure_distances(ids)) {
+      EXPECT_LE(distance, host_distances[id]) << seed << " " << id;
+    }
+  }
 }
 
 class TapFragmentQueueTest : public testing::Test {
@@ -330,7 +389,7 @@ class TapFragmentQueueTest : public testing::Test {
   std::optional<TapInputQueue> queue_;
 };
 
-TEST_F(TapFragmentQueueTest, IncompleteDatagramsDelayNoFrame) {
+TEST_F(TapFragmentQueueTest, IncompleteDatagramsOfTheUnpausedQueueDoNotWait) {
   for (uint16_t id = 10; id <= 2000; id += 10) {
     PushFrames(id, {kFirst, kMiddle});
     EXPECT_THAT(PopIds(), ElementsAre(id, id));

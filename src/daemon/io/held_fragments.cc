@@ -1,0 +1,72 @@
+#include "daemon/io/held_fragments.h"
+
+#include <algorithm>
+
+#include "daemon/io/open_datagrams.h"
+
+namespace suvi {
+namespace {
+
+// That many threads can each be in a largest datagram.
+constexpr size_t kMaxFlowCount = 64;
+constexpr size_t kMaxFragmentCount = 45 * kMaxFlowCount;
+
+}  // namespace
+
+TapQueueSet HeldFragments::ListQueues() const {
+  TapQueueSet queues;
+  for (const Flow& flow : flows_) queues.set(flow.fragments.back().slot->queue_index);
+  return queues;
+}
+
+std::vector<HeldFragments::Flow>::iterator HeldFragments::FindFlow(const FlowKey& key) {
+  return std::ranges::find(flows_, key, [](const Flow& flow) { return flow.fragments[0].key; });
+}
+
+HeldFragments::Fragments HeldFragments::Add(Fragment fragment, Ipv4Packet packet,
+                                            bool begins_datagram, size_t destination) {
+  auto flow = FindFlow(fragment.key);
+  if (flow == flows_.end()) flow = flows_.insert(flow, {.destination = destination});
+  flow->fragments.push_back(fragment);
+  ++fragment_count_;
+  std::vector<uint16_t>& ids = flow->incomplete_ids;
+  if (begins_datagram) ids.push_back(GetDatagramId(packet));
+  const auto id = std::ranges::find(ids, GetDatagramId(packet));
+  if (id == ids.end() || flows_.size() > kMaxFlowCount || fragment_count_ > kMaxFragmentCount) {
+    return ReleaseDestination(destination);
+  }
+  if (!HasMoreFragments(packet)) ids.erase(id);
+  if (!ids.empty()) return {};
+  Fragments fragments = std::move(flow->fragments);
+  flows_.erase(flow);
+  fragment_count_ -= fragments.size();
+  return fragments;
+}
+
+HeldFragments::Fragments HeldFragments::ReleaseBefore(const FlowKey& key) {
+  const auto flow = FindFlow(key);
+  return flow == flows_.end() ? Fragments() : ReleaseDestination(flow->destination);
+}
+
+HeldFragments::Fragments HeldFragments::Expire(size_t queue_index, TimePoint now) {
+  // A flow's later datagrams must not prolong the wait for an earlier one.
+  const auto flow = std::ranges::find_if(flows_, [&](const Flow& other) {
+    return other.fragments.back().slot->queue_index == queue_index &&
+           other.fragments.front().slot->push_time <= now - kFragmentTimeout;
+  });
+  return flow == flows_.end() ? Fragments() : ReleaseDestination(flow->destination);
+}
+
+HeldFragments::Fragments HeldFragments::ReleaseDestination(size_t destination) {
+  Fragments fragments;
+  const auto is_released = [&](const Flow& flow) { return flow.destination == destination; };
+  for (const Flow& flow : flows_) {
+    if (is_released(flow)) std::ranges::copy(flow.fragments, std::back_inserter(fragments));
+  }
+  std::erase_if(flows_, is_released);
+  fragment_count_ -= fragments.size();
+  std::ranges::sort(fragments, {}, [](const Fragment& fragment) { return fragment.slot->serial; });
+  return fragments;
+}
+
+}  // namespace suvi
