@@ -235,6 +235,27 @@ def test_port_follows_a_device_that_has_moved_to_another_namespace(
         assert "tap0" in run_ip(namespace, "link show")
 
 
+def test_device_that_an_earlier_fabric_has_left_behind_is_taken_over(make_fabric) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
+    with create_namespace() as namespace, open_udp_socket(namespace) as sender:
+        prefix = ("nsenter", f"--net=/run/netns/{namespace}")
+        run_ip(namespace, "link set dev lo up")
+        fabric.run("up", fabric.topology, prefix=prefix)
+        host = fabric.query("status")["hosts"][0]
+        run_ip(namespace, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
+               f"route add default via {host['gateway_ip']}")
+        (fabric.run_directory / "fabric/h0.tap").unlink()
+        fabric.run("down", prefix=prefix)
+        fabric.run("up", fabric.topology, prefix=prefix)
+        peer = fabric.connect_host(1)
+        send_numbers(sender, peer.ip, range(200))
+        assert [int.from_bytes(peer.receive_udp(), "big") for _ in range(200)] == list(range(200))
+        assert_no_loss_is_counted(fabric)
+        fabric.run("down", prefix=prefix)
+        assert "tap0" not in run_ip(namespace, "link show")
+
+
 def test_port_keeps_no_namespace_alive_to_which_its_device_has_moved(make_fabric) -> None:
     fabric = make_fabric()
     write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])

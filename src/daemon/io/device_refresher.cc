@@ -15,7 +15,6 @@
 #include <system_error>
 
 #include "base/errors.h"
-#include "daemon/io/qdisc_drop_reader.h"
 
 namespace suvi {
 namespace {
@@ -67,10 +66,8 @@ void DeviceRefresher::PollThrottles(TapQueueSet queues) {
   });
 }
 
-// The kernel's default qdiscs have no handle, and are as short as the ring. The host's own stay.
 void DeviceRefresher::RestoreQdiscs() try {
-  const auto statistics = QueryTransmitStatistics(neighbors_.socket(), qdiscs_.device_index);
-  if (statistics && statistics->qdisc_handle == 0) qdiscs_.Install(neighbors_.socket());
+  qdiscs_.InstallIfMissing(neighbors_.socket());
 } catch (const std::system_error& error) {
   if (error.code().value() != ENODEV)
     PrintWarning(fmt::format("cannot restore a host's qdiscs: {}", error.what()));

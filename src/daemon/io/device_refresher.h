@@ -17,8 +17,9 @@ class DeviceRefresher {
   DeviceRefresher(const AddressPlan& addresses, HostLocation host, const TapQdiscs& qdiscs,
                   bool is_owned, size_t frame_size);
 
-  // Returns whether the device forwards. The first call also tells the device its link's rate. Call
-  // it only before PollRefresh.
+  // Call both only before PollRefresh. The second returns the first's result, and in its first call
+  // also tells the device its link's rate.
+  bool IsForwarding();
   bool RefreshDevice();
   // As BackgroundTask::Poll, for RefreshDevice.
   std::optional<bool> PollRefresh(bool needs_refresh);
@@ -31,7 +32,6 @@ class DeviceRefresher {
   void RestoreNeighbors();
   void RestoreQdiscs();
   void SetLinkRate();
-  bool IsForwarding();
 
   PermanentNeighbors neighbors_;
   TapQdiscs qdiscs_;

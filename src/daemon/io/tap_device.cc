@@ -82,6 +82,15 @@ std::optional<uint32_t> CountOpenQueues(int device_index) {
   return *reinterpret_cast<const uint32_t*>(count.data());
 }
 
+// Whether a fabric has created the device, and has ended without deleting it.
+bool IsLeftOver(int device_index) {
+  const std::vector<std::byte> response =
+      RouteSocket().SendRequest(RTM_GETLINK, 0, ifinfomsg{.ifi_index = device_index});
+  const auto names = FindAttribute(std::span(response).subspan(sizeof(ifinfomsg)), IFLA_PROP_LIST);
+  return CountOpenQueues(device_index) == 0U &&
+         !std::ranges::search(names, std::as_bytes(std::span(kDeviceAliasPrefix))).empty();
+}
+
 // The holders close a device a moment after the ToR has.
 void WaitForLastClose(int device_index) {
   constexpr int kMaxAttemptCount = 100;
@@ -126,7 +135,7 @@ void ConfigureNewDevice(const std::string& device_name, uint32_t mtu, const TapQ
   request.ifr_qlen = qdiscs.GetRingLength();
   CheckSystemCall(ioctl(control.get(), SIOCSIFTXQLEN, &request), "SIOCSIFTXQLEN");
   RouteSocket socket;
-  qdiscs.Install(socket);
+  qdiscs.InstallIfMissing(socket);
   CheckSystemCall(ioctl(control.get(), SIOCGIFFLAGS, &request), "SIOCGIFFLAGS");
   request.ifr_flags |= IFF_UP;
   CheckSystemCall(ioctl(control.get(), SIOCSIFFLAGS, &request), "SIOCSIFFLAGS");
@@ -306,7 +315,7 @@ TapDevice CreateTapDevice(const std::filesystem::path& run_directory, HostIndex 
   }
   const bool is_multi_queue = steering_program.is_open();
   const FileDescriptor& queue = device.queues.emplace_back(
-      AttachQueue(name, IFF_TUN_EXCL | kBackpressureFlag | (is_multi_queue ? IFF_MULTI_QUEUE : 0)));
+      AttachQueue(name, kBackpressureFlag | (is_multi_queue ? IFF_MULTI_QUEUE : 0)));
   const int index = device.location.index = FindIndex(name);
   if (is_multi_queue) SetProgram(queue, TUNSETSTEERINGEBPF, steering_program);
   record.is_owned = true;
@@ -336,11 +345,11 @@ TapDevice OpenTapDevice(const std::filesystem::path& run_directory, HostIndex ho
   const NamespaceScope scope(device.location.namespace_file);
   const std::string name = FindName(device.location.index).value_or(record.device_name);
   bool is_multi_queue = false;
-  if (device.location.index == 0) {
+  const bool is_known = !is_listed || FindIndex(record.device_alias) != 0;
+  if (device.location.index == 0 || (!is_known && IsLeftOver(device.location.index))) {
     device = CreateTapDevice(run_directory, host, record, settings);
     is_multi_queue = device.counter.is_open();
   } else {
-    const bool is_known = !is_listed || FindIndex(record.device_alias) != 0;
     if (is_known) WaitForLastClose(device.location.index);
     const std::optional<uint32_t> open_count =
         is_known && record.is_owned ? CountOpenQueues(device.location.index) : std::nullopt;

@@ -53,8 +53,9 @@ struct TapSettings {
   Ipv4Address host_address = 0;
 };
 
-// Creates the device record.device_name in the thread's namespace, up, and completes `record` and
-// writes it to `run_directory`. An interrupted call leaves no device. Only one queue is open.
+// Creates or takes over the device record.device_name in the thread's namespace, up, and completes
+// `record` and writes it to `run_directory`. An interrupted call leaves no new device. Only one
+// queue is open.
 TapDevice CreateTapDevice(const std::filesystem::path& run_directory, HostIndex host,
                           TapRecord& record, const TapSettings& settings);
 // Opens all queues of the record's device. It creates a missing `taps` device, and otherwise

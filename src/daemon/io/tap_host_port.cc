@@ -110,7 +110,7 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
     device_mac_ = state.device_mac;
     CreateMonitor(location.index != 0 ? std::move(location) : LocateOpenDevice(device_->queues[0]));
     is_forwarding_ =
-        state.is_recovered ? !monitor_ || monitor_->refresher.RefreshDevice() : state.is_connected;
+        state.is_recovered ? !monitor_ || monitor_->refresher.IsForwarding() : state.is_connected;
     // Neither process gets a notification of a change during a handover.
     if (monitor_ && monitor_->watch.UpdateAddress()) BeginConnection(connection_time_);
   }

@@ -5,6 +5,8 @@
 #include <array>
 #include <bit>
 
+#include "daemon/io/qdisc_drop_reader.h"
+
 namespace suvi {
 namespace {
 
@@ -65,7 +67,9 @@ int TapQdiscs::GetRingLength() const {
   return has_backpressure ? kShortRingLength : kLongRingLength;
 }
 
-void TapQdiscs::Install(RouteSocket& socket) const {
+void TapQdiscs::InstallIfMissing(RouteSocket& socket) const {
+  const auto statistics = QueryTransmitStatistics(socket, device_index);
+  if (!statistics || statistics->qdisc_handle != 0) return;
   struct RootRequest {
     tcmsg qdisc;
     rtattr kind_header = {RTA_LENGTH(sizeof kind), TCA_KIND};

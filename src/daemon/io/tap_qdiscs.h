@@ -20,8 +20,8 @@ struct TapQdiscs {
   // The device's txqueuelen.
   [[nodiscard]] int GetRingLength() const;
 
-  // Replaces the device's qdiscs, and so discards their packets.
-  void Install(RouteSocket& socket) const;
+  // Replaces the kernel's default qdiscs, which are as short as the ring. The host's own stay.
+  void InstallIfMissing(RouteSocket& socket) const;
   // Sets the rate of a queue's token bucket, and keeps its packets.
   void SetThrottled(RouteSocket& socket, size_t index, bool is_throttled) const;
 

@@ -9,6 +9,8 @@
 
 namespace suvi {
 
+inline constexpr std::string_view kDeviceAliasPrefix = "suvi-";
+
 // Where the TAP device of a host port is. It is written before the device or its namespace is
 // created, so that RemoveTapPorts finds whatever an interrupted command left.
 struct TapRecord {
