@@ -1,5 +1,7 @@
 # Queues between a Linux host and its ToR
 
+[Backpressure](pausable-ports.md) has since replaced the shaper. The ToR's side is still as described here.
+
 ## Problem
 Release 0.1.0 gave a namespace's device a `tbf` shaper with one FIFO, and refused what exceeded the ingress buffer. With CUBIC
 elephants on the Redis hosts, a replicated `SET` took 35 ms at the median and 46 ms at p99, against 4 ms when idle, and 317

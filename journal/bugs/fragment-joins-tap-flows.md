@@ -5,4 +5,4 @@
 - **Cause:** a fragment joined all flows that it could belong to, until the joined queue was empty, which the elephant prevented.
 - **Fix:** a first fragment has ports, and later ones follow it by their IP identification. Only a fragment of an unknown datagram joins flows. Once it has left, the queued frames return to their own flows.
 - **Cost:** a table of 64 datagrams for each port.
-- **Test:** `TapInputQueueTest.SmallFlowPassesTheFragmentsOfAnother` and `FlowsAreJoinedOnlyWhileAFragmentOfAnUnknownDatagramWaits`.
+- **Test:** `TapInputQueueTest.SmallFlowPassesTheFragmentsOfAnother` and `FragmentOfAnUnknownDatagramOrdersFlowsOnlyWhileItWaits`.

@@ -6,4 +6,4 @@
 - **Fix:** the queue lists the last 64 datagrams of which a later fragment came while they were not open. Those do not wait.
 - **Failed attempts:** not built: a wait only for the host's own source address. Packets from an address of its prefixes pass the shaper too, and a raw socket can reorder fragments.
 - **Cost:** Not measured.
-- **Test:** `ShapedTapInputQueueTest.ReorderedDatagramDoesNotWait`.
+- **Test:** `TapFragmentQueueTest.ReorderedDatagramDoesNotWait`.

@@ -5,4 +5,4 @@
 - **Cause:** the successor knew neither the flow of a half-sent datagram's remaining fragments nor that they were next, so whole datagrams passed them, and [the receiver gave up](interleaved-fragments-discarded.md).
 - **Fix:** each stored frame has the ports of its flow. A recovered flow that begins with a later fragment is unfinished.
 - **Cost:** none. The ports take four bytes of the slot's size field, which were zero.
-- **Test:** `ShapedTapInputQueueTest.SuccessorFinishesAHalfSentDatagramFirst`.
+- **Test:** `TapFragmentQueueTest.SuccessorFinishesAHalfSentDatagramFirst`.

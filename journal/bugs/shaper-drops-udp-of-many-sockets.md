@@ -5,4 +5,4 @@
 - **Cause:** they share a class, whose queue had the device's length of 4,096.
 - **Fix:** the 16 classes for protocols other than TCP hold 65,536 packets.
 - **Cost:** a forwarded flood that is shaped, as in a tunnel, can queue that many.
-- **Test:** `test_shaper_holds_the_send_buffers_of_many_udp_sockets`.
+- **Test:** `test_qdiscs_hold_the_send_buffers_of_many_udp_sockets`.

@@ -6,7 +6,7 @@
 - **Fix:** packets other than unfragmented TCP are hashed by addresses and protocol only. An eBPF filter recognizes forwarded packets by their input device instead of their TTL, and puts all TCP of raw sockets into one class.
 - **Failed attempts:** none was built. Recognizing forwarded packets by their source address needs no eBPF, but a socket that is bound to one of the host's prefixes would lose packets instead of blocking. Keeping UDP ports needs a table of fragments, whose collisions would reorder.
 - **Cost:** connected UDP sockets with one destination address now share a queue, as unconnected ones did, so a small flow waits for up to one send buffer of each other socket: 224 ms instead of 1.7 beside 8 elephants in a model's test. UDP that the host forwards with source NAT is now shaped.
-- **Test:** `tests/system/test_shaper_order.py`.
+- **Test:** `tests/system/test_tap_order.py`.
 
 TCP keeps its classes, and no cost showed beyond the noise. These are three alternating runs of scripts in `bench/real_hosts`, on four cores of a machine that other builds and tests shared. The new build also has the in-order writes of [unwritten-tap-frames-delivered.md](unwritten-tap-frames-delivered.md).
 
