@@ -175,12 +175,20 @@ def test_hosts_of_any_network_get_different_queues(make_fabric) -> None:
     assert len(list_used_queues(get_namespace(fabric, 0))) == 4
 
 
-def test_qdiscs_return_after_the_host_has_deleted_them(fabric: Fabric) -> None:
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_qdiscs_return_after_the_host_has_deleted_them(fabric: Fabric,
+                                                       is_interrupted: bool) -> None:
     add_namespaces(fabric, 0)
     namespace = get_namespace(fabric, 0)
     qdiscs = {parent: qdisc["options"] for parent, qdisc in read_qdiscs(namespace).items()}
-    subprocess.run(["tc", "-netns", namespace, "qdisc", "delete", "dev", "eth0", "root"],
-                   check=True)
+    if is_interrupted:
+        fabric.run("fault", "kill", "tor-0-0")
+    # A ToR that is killed as it restores them leaves only the root.
+    subprocess.run(["tc", "-netns", namespace, "-batch", "-"], check=True, text=True,
+                   input="qdisc delete dev eth0 root\n"
+                   + "qdisc add dev eth0 root handle 1: mq\n" * is_interrupted)
+    if is_interrupted:
+        fabric.run("fault", "restart", "tor-0-0")
     wait_until(lambda: qdiscs == {parent: qdisc["options"]
                                   for parent, qdisc in read_qdiscs(namespace).items()})
 

@@ -27,7 +27,6 @@ std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, i
     statistics->qdisc_drop_count = qdisc.drops;
     statistics->queued_count = qdisc.qlen;
     statistics->dequeued_count = qdisc.packets;
-    statistics->qdisc_handle = reinterpret_cast<const tcmsg*>(response.data())->tcm_handle;
   } catch (const std::system_error&) {
     // The device is gone, or has never been up and so has no qdisc.
   }

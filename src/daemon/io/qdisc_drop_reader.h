@@ -14,7 +14,6 @@ struct TransmitStatistics {
   uint64_t qdisc_drop_count = 0;
   // In the root qdisc.
   uint64_t queued_count = 0;
-  uint32_t qdisc_handle = 0;
   // Of the receive path: dropped because they were for another MAC address.
   uint64_t misaddressed_count = 0;
   // Of the receive path: the writes to the device. An XDP program can take some uncounted.

@@ -4,8 +4,7 @@
 
 #include <array>
 #include <bit>
-
-#include "daemon/io/qdisc_drop_reader.h"
+#include <system_error>
 
 namespace suvi {
 namespace {
@@ -33,6 +32,18 @@ tcmsg AddressQueue(const TapQdiscs& qdiscs, size_t index) {
   return {.tcm_ifindex = qdiscs.device_index,
           .tcm_handle = static_cast<uint32_t>(kRootHandle * (2 + index)),
           .tcm_parent = static_cast<uint32_t>(kRootHandle + 1 + index)};
+}
+
+// Returns the handle and the kind of the qdisc under `address.tcm_parent`. The kernel's default
+// ones have the handle 0.
+std::pair<uint32_t, QdiscKind> QueryQdisc(RouteSocket& socket, tcmsg address) try {
+  address.tcm_handle = 0;
+  const std::vector<std::byte> response = socket.SendRequest(RTM_GETQDISC, NLM_F_ECHO, address);
+  return {reinterpret_cast<const tcmsg*>(response.data())->tcm_handle,
+          ReadAttribute<tcmsg, QdiscKind>(response, TCA_KIND)};
+} catch (const std::system_error&) {
+  // A device that has never been up has none.
+  return {};
 }
 
 void SetTokenBucket(const TapQdiscs& qdiscs, RouteSocket& socket, size_t index, int rate_divisor,
@@ -68,8 +79,14 @@ int TapQdiscs::GetRingLength() const {
 }
 
 void TapQdiscs::InstallIfMissing(RouteSocket& socket) const {
-  const auto statistics = QueryTransmitStatistics(socket, device_index);
-  if (!statistics || statistics->qdisc_handle != 0) return;
+  const auto [root_handle, root_kind] =
+      QueryQdisc(socket, {.tcm_ifindex = device_index, .tcm_parent = TC_H_ROOT});
+  // A kill can interrupt this function, so the last queue tells whether it has finished.
+  const bool has_root = root_handle == kRootHandle && root_kind == QdiscKind{"mq"};
+  if (has_root ? QueryQdisc(socket, AddressQueue(*this, queue_count - 1)).first != 0
+               : root_handle != 0) {
+    return;
+  }
   struct RootRequest {
     tcmsg qdisc;
     rtattr kind_header = {RTA_LENGTH(sizeof kind), TCA_KIND};
@@ -82,7 +99,7 @@ void TapQdiscs::InstallIfMissing(RouteSocket& socket) const {
     rtattr options_header = {RTA_LENGTH(sizeof length), TCA_OPTIONS};
     uint32_t length;
   };
-  if (queue_count > 1) {
+  if (queue_count > 1 && !has_root) {
     socket.SendRequest(RTM_NEWQDISC, kReplaceFlags,
                        RootRequest{.qdisc = {.tcm_ifindex = device_index,
                                              .tcm_handle = kRootHandle,
