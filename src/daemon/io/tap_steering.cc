@@ -97,11 +97,10 @@ Program EnterGroup() {
 
 Program SelectHashedQueue(bool moves_groups) {
   // Groups that begin at the same moment see the same empty queues, and this choice separates them.
-  Program first_choice = bpf::Join(
-      {LoadFrameBytes(BPF_W, kDestinationOffset), Combine(BPF_ADD, kGroup, BPF_REG_0),
-       LoadFrameBytes(BPF_W, kEthernetHeaderSize + kMinIpv4HeaderSize),
-       Combine(BPF_ADD, kGroup, BPF_REG_0), Combine(BPF_MOV, kQueue, kGroup),
-       Compute32(BPF_MOD, kQueue, kHashedQueueCount), Compute(BPF_ADD, kQueue, kFirstHashedQueue)});
+  Program first_choice =
+      bpf::Join({LoadFrameBytes(BPF_W, kDestinationOffset), Combine(BPF_ADD, kGroup, BPF_REG_0),
+                 Combine(BPF_MOV, kQueue, kGroup), Compute32(BPF_MOD, kQueue, kHashedQueueCount),
+                 Compute(BPF_ADD, kQueue, kFirstHashedQueue)});
   if (!moves_groups) return first_choice;
   return bpf::Join(
       {first_choice, Compute32(BPF_MUL, kGroup, kHashFactor),
@@ -177,8 +176,7 @@ void TakenFrameLog::Add(size_t queue_index, Bytes frame) {
   if (queue_index < kFirstHashedQueue || frame.size() < kDestinationOffset + sizeof(Ipv4Address)) {
     return;
   }
-  const uint32_t key = LoadInteger<uint32_t>(&frame[kDestinationOffset]) + frame[kProtocolOffset] +
-                       LoadInteger<uint32_t>(&frame[kEthernetHeaderSize + kMinIpv4HeaderSize]);
+  const uint32_t key = LoadInteger<uint32_t>(&frame[kDestinationOffset]) + frame[kProtocolOffset];
   group_index_ = key * kHashFactor >> kGroupShift;
 }
 
