@@ -166,8 +166,7 @@ class Benchmark:
                                     duration_s, self.options.seed, PAYLOAD_SIZE)
         return run_mesh_client(hosts, [host["ip"] for host in hosts], flows, start_time,
                                thread_count=len(self.cores), poll_interval_s=0.025,
-                               idle_timeout_s=30,
-                               client=self.options.suvi.with_name("mesh-client")).groups[0]
+                               idle_timeout_s=30).groups[0]
 
     def measure_outside_client(self, status: Any, rate: float, duration_s: float, start_time: float,
                                timeout_s: float) -> tuple[Measurement, GroupRecord | None]:
@@ -273,7 +272,7 @@ def main() -> int:
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--base-port", type=int, default=11000, help="first UDP port")
     parser.add_argument("--suvi", type=lambda text: Path(text).resolve(), default=DEFAULT_PROGRAM,
-                        help="the program to measure; mesh-client must be beside it")
+                        help="the program to measure")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="overload") as directory:
         benchmark = Benchmark(options, Path(directory))

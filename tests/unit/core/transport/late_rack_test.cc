@@ -68,7 +68,7 @@ struct TorPair {
 
 // The host cannot be paused, so only the rack's window and request budget act.
 TEST(LateRackTest, FlightFollowsTheServiceAtFourTimesItsRate) {
-  for (const HostPortIndex channel_count : {1, 8, 200}) {
+  for (const HostPortIndex channel_count : {1, 8, int{kMaxHostsPerRack}}) {
     SCOPED_TRACE(+channel_count);
     TorPair tors(channel_count);
     tors.RunPeriods(100, 4 * kServiceRate, kServiceRate);
@@ -95,7 +95,7 @@ TEST(LateRackTest, ChannelsTakeEqualTurnsInTheWindow) {
 }
 
 TEST(LateRackTest, PortThatCanBePausedHoldsWhatItDeliversInTwoRoundTrips) {
-  TorPair tors(200);
+  TorPair tors(kMaxHostsPerRack);
   tors.ingress.ingress.SetPausable(0, true);
   tors.RunPeriods(200, 4 * kServiceRate, kServiceRate);
   EXPECT_NEAR(tors.ingress.counters->GetInCustody(), 2.25 * tors.GetTargetFlight(),
@@ -116,14 +116,14 @@ TEST(LateRackTest, LimitsEndWithTheMarks) {
 
 // Without a mark, a long round trip is that of a long path.
 TEST(LateRackTest, UnmarkedReportsLimitNothing) {
-  TorPair tors(200);
+  TorPair tors(kMaxHostsPerRack);
   tors.is_marking = false;
   tors.RunPeriods(50, 4 * kServiceRate, kServiceRate);
   EXPECT_GT(tors.fifo.size(), 10 * tors.GetTargetFlight());
 }
 
 TEST(LateRackTest, FlightStopsGrowingWithoutReports) {
-  TorPair tors(200);
+  TorPair tors(kMaxHostsPerRack);
   tors.RunPeriods(50, 4 * kServiceRate, 0);
   const auto data_count = std::ranges::count_if(
       tors.fifo, [](const Record& record) { return ParseRecord(record).is_data(); });
@@ -139,11 +139,11 @@ size_t CountRequestsToSilentRack(HostPortIndex channel_count) {
 }
 
 TEST(LateRackTest, RequestsToASilentRackDoNotFollowTheNumberOfChannels) {
-  EXPECT_LT(CountRequestsToSilentRack(200), 2 * CountRequestsToSilentRack(1));
+  EXPECT_LT(CountRequestsToSilentRack(kMaxHostsPerRack), 2 * CountRequestsToSilentRack(1));
 }
 
 TEST(LateRackTest, OneAnswerMakesAllChannelsAskAtOnce) {
-  constexpr HostPortIndex kChannelCount = 200;
+  constexpr HostPortIndex kChannelCount = kMaxHostsPerRack;
   TorPair tors(kChannelCount);
   tors.is_marking = false;
   tors.OfferPackets(kChannelCount);
@@ -188,12 +188,13 @@ TEST(BacklogWorkTest, StallAndChangeOfOtherRoutesVisitNoChannel) {
     tor.ingress.UpdatePaths();
     tor.Poll();
   };
-  EXPECT_EQ(CountRouterQueries(200, change_routes), CountRouterQueries(1, change_routes));
+  EXPECT_EQ(CountRouterQueries(kMaxHostsPerRack, change_routes),
+            CountRouterQueries(1, change_routes));
 }
 
 TEST(BacklogWorkTest, WaitingChannelHasNoTimerInEachPeriod) {
   constexpr int kPeriodCount = 200;
-  constexpr HostPortIndex kChannelCount = 200;
+  constexpr HostPortIndex kChannelCount = kMaxHostsPerRack;
   const auto wait = [&](IngressTor& tor) { tor.RunFor(kPeriodCount * tor.limits.probe_period); };
   // A timer in each period would take at least two queries.
   EXPECT_LT(CountRouterQueries(kChannelCount, wait), kChannelCount * kPeriodCount / 2);
