@@ -34,7 +34,7 @@ Three rules came from the promises.
 
 - **A heartbeat keeps a link up, but never brings it back.** The neighbor's flags may have changed during the outage, and only a probe carries them.
 - **Heartbeats count only while one end is late.** Otherwise the stream would make a link that loses 90% look up. Loss, delay and jitter on a healthy machine are judged as before.
-- **The thread has a budget:** half of the batches' CPU time, and 0.25% of the elapsed time. With P = 1 ms, 832 real-time threads would need 6 million datagrams a second (calculated), and no batch would run. Beyond the budget links go down, and the probe period falls back as before.
+- **The thread preempts within a budget:** half of the batches' CPU time, and 0.25% of the elapsed time. With P = 1 ms, 832 real-time threads would need 6 million datagrams a second (calculated), and no batch would run. Beyond the budget the thread competes like the batches, and the probe period falls back as before.
 
 Lateness reached routing in four more ways, each closed while heartbeats run: a probe's round trip includes both batches, which made the link degraded or down; a switch flooded its own stall; the wait in the socket caused the probe fallback; and a full socket made the link lossy.
 
@@ -48,6 +48,7 @@ The price is that a removed link never becomes quiet: 410 datagrams and 15 kB a 
 - **"A late switch that hears nothing is like a paused one."** A switch trusts a repeated echo of its latest probe, since it has sent no later one. Behind an outgoing cut, a ToR with one batch in 30 P so kept the link for up to 28 P (simulated). Its own heartbeats now end that trust.
 - **"A resumed switch is late."** Its heartbeats could bring no link back, and only cost time. After a silence of the dead interval it sends none until its next probe.
 - **"Lateness may last for any time."** A switch without a core [kept its traffic](bugs/starved-switch-blocks-detour.md) although another path existed.
+- **"A thread beyond its budget should wait."** A starved batch earns nothing, and each check for new credit cost what the wait had earned. With 88 switches on a core, 234 link ends went down, and the trace showed no other cause. The thread now only gives up its priority.
 - **"One more thread is free."** Under a limit of 32 tasks, `suvi up` failed, because the first switches' threads took the tasks of the last switches. A first process now creates its thread after 2 s or with its first data. A switch without one runs the agent between the steps of its batch.
 
 ## Results

@@ -18,14 +18,11 @@ constexpr size_t kStackSize = 256 << 10;
 // So a switch's first process creates its thread after this time, or with its first data.
 constexpr Duration kFirstCreationDelay = std::chrono::seconds(2);
 // With a probe period that is too short for the machine, threads that preempt would take all its
-// CPU time. So the thread may use these parts of the batches' CPU time and of the elapsed time, and
-// save up to kMaxCpuCredit. Beyond that its links go down, and the probe period falls back.
+// CPU time. So the thread preempts only within these parts of the batches' CPU time and of the
+// elapsed time, of which it can save kMaxCpuCredit. Beyond that it competes like the batches.
 constexpr int kBatchCpuTimeDivisor = 2;
 constexpr int kElapsedTimeDivisor = 400;
 constexpr Duration kMaxCpuCredit = std::chrono::milliseconds(10);
-constexpr Duration kMaxCpuDebt = std::chrono::milliseconds(1);
-// A thread without credit checks again after this time.
-constexpr Duration kCpuCreditInterval = std::chrono::milliseconds(10);
 // The CPU time without progress after which a switch hangs: this part of the probe period, and at
 // least kMinHangCpuTime.
 constexpr int kHangCpuTimeDivisor = 4;
@@ -43,15 +40,17 @@ struct SchedulerAttributes {
   uint64_t period_ns = 0;
 };
 
-// Takes the first of these that is permitted: the lowest real-time priority, the highest weight, or
-// the present one. With the last two, Linux 6.12 and later run a thread with a short time slice
-// first. Up to 6.5, a thread that has slept goes first anyway.
-void RaiseSchedulingPriority() {
+// Takes the first of these that is permitted, or only the last unless `preempts`: the lowest
+// real-time priority, the highest weight, or `base_nice`. With the last two, Linux 6.12 and later
+// run a thread with a short time slice first. Up to 6.5, a thread that has slept goes first anyway.
+void SetSchedulingPriority(bool preempts, int base_nice) {
   constexpr uint64_t kMinSliceNs = 100'000;
+  const auto choices =
+      std::to_array<SchedulerAttributes>({{.policy = SCHED_FIFO, .priority = 1},
+                                          {.nice = -20, .runtime_ns = kMinSliceNs},
+                                          {.nice = base_nice, .runtime_ns = kMinSliceNs}});
   for (const SchedulerAttributes& attributes :
-       {SchedulerAttributes{.policy = SCHED_FIFO, .priority = 1},
-        SchedulerAttributes{.nice = -20, .runtime_ns = kMinSliceNs},
-        SchedulerAttributes{.nice = nice(0), .runtime_ns = kMinSliceNs}}) {
+       std::span(choices).last(preempts ? choices.size() : 1)) {
     if (syscall(SYS_sched_setattr, 0, &attributes, 0) == 0) return;
   }
 }
@@ -136,7 +135,9 @@ void HeartbeatThread::SetTimer(TimePoint time) {
 
 void HeartbeatThread::Run() {
   pthread_setname_np(pthread_self(), "heartbeat");
-  RaiseSchedulingPriority();
+  const int base_nice = nice(0);
+  bool preempts = true;
+  SetSchedulingPriority(preempts, base_nice);
   TimePoint deadline = GetMonotonicTime();
   while (true) {
     if (const std::lock_guard lock(recovery_mutex_); recovery_clock_) {
@@ -148,9 +149,11 @@ void HeartbeatThread::Run() {
     Wait(deadline);
     if (is_stopping_) return;
     const TimePoint now = GetMonotonicTime();
-    // A starved switch must still be heard several times before its links are removed.
-    const bool may_run = HasCpuCredit(now) || now >= run_time_ + state().GetStreamDelay();
-    deadline = may_run ? RunAgent(now) : now + kCpuCreditInterval;
+    deadline = RunAgent(now);
+    if (UpdateCpuCredit(now) == (preempts ? Duration::zero() : kMaxCpuCredit)) {
+      preempts = !preempts;
+      SetSchedulingPriority(preempts, base_nice);
+    }
   }
 }
 
@@ -183,13 +186,12 @@ TimePoint HeartbeatThread::RunAgent(TimePoint now) {
   return foreign_count > 0 ? std::min(deadline, now + state().probe_period.Get()) : deadline;
 }
 
-bool HeartbeatThread::HasCpuCredit(TimePoint now) {
+Duration HeartbeatThread::UpdateCpuCredit(TimePoint now) {
   const Duration balance = now.time_since_epoch() / kElapsedTimeDivisor +
                            hang_detector_.GetCpuTime() / kBatchCpuTimeDivisor -
                            ReadClock(CLOCK_THREAD_CPUTIME_ID);
-  // A debt is bounded too, so that it does not outlast its cause.
-  full_balance_ = std::clamp(full_balance_, balance, balance + kMaxCpuCredit + kMaxCpuDebt);
-  return full_balance_ - balance <= kMaxCpuCredit;
+  full_balance_ = std::clamp(full_balance_, balance, balance + kMaxCpuCredit);
+  return kMaxCpuCredit - (full_balance_ - balance);
 }
 
 bool HeartbeatThread::IsSwitchHung() {

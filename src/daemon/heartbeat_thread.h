@@ -47,7 +47,8 @@ class HeartbeatThread final : private HeartbeatOutput {
   TimePoint RunAgent(TimePoint now);
   // Returns at `deadline` or at the timer, and without a deadline also on input.
   void Wait(TimePoint deadline);
-  bool HasCpuCredit(TimePoint now);
+  // Returns the CPU time that the thread has saved.
+  Duration UpdateCpuCredit(TimePoint now);
   void SetTimer(TimePoint time);
 
   [[nodiscard]] bool IsSwitchHung() override;
