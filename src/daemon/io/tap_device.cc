@@ -87,8 +87,8 @@ bool IsLeftOver(int device_index) {
   const std::vector<std::byte> response =
       RouteSocket().SendRequest(RTM_GETLINK, 0, ifinfomsg{.ifi_index = device_index});
   const auto names = FindAttribute(std::span(response).subspan(sizeof(ifinfomsg)), IFLA_PROP_LIST);
-  return CountOpenQueues(device_index) == 0U &&
-         !std::ranges::search(names, std::as_bytes(std::span(kDeviceAliasPrefix))).empty();
+  const std::string_view text(reinterpret_cast<const char*>(names.data()), names.size());
+  return CountOpenQueues(device_index) == 0U && text.find(kDeviceAliasPrefix) != text.npos;
 }
 
 // The holders close a device a moment after the ToR has.

@@ -130,14 +130,14 @@ void TapHostPort::CreateMonitor(DeviceLocation location) {
   const NamespaceScope scope(location.namespace_file);
   const bool has_moved = location.namespace_file.is_open() &&
                          !HasSameInode(ReadNamespaceId(location.namespace_file), namespace_id_);
-  monitor_.reset(new Monitor{
-      // NOLINT(modernize-make-unique): its members cannot be moved.
-      DeviceWatch(location.index, device_mac_),
-      CreateRefresher(config_, storage_.port, *device_, location.index),
-      QdiscDropReader(location.index, device_->counter),
-      NamespaceWatch({.attached_path = "/", .device_index = location.index},
-                     has_moved ? std::move(location.namespace_file) : FileDescriptor(),
-                     config_.settings.hold_timeout)});
+  // NOLINTNEXTLINE(modernize-make-unique): its members cannot be moved.
+  monitor_.reset(
+      new Monitor{DeviceWatch(location.index, device_mac_),
+                  CreateRefresher(config_, storage_.port, *device_, location.index),
+                  QdiscDropReader(location.index, device_->counter),
+                  NamespaceWatch({.attached_path = "/", .device_index = location.index},
+                                 has_moved ? std::move(location.namespace_file) : FileDescriptor(),
+                                 config_.settings.hold_timeout)});
   changes_ = {.has_changed = true};
 }
 

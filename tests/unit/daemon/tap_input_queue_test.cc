@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include <random>
-#include <ranges>
 
 #include "daemon/io/frame_buffer.h"
 #include "daemon/socket_test_support.h"
@@ -332,9 +331,11 @@ TEST(TapFragmentTest, PortSpreadsNoDatagramFurtherThanItsHost) {
     }
     std::vector<uint16_t> ids = link.DrainIds();
     for (int port = 0; port < kPortCount; ++port) {
-      const auto has_port =
-          std::views::filter([&](uint16_t id) { return id % kPortCount == port; });
-      EXPECT_TRUE(std::ranges::equal(ids | has_port, sent_ids | has_port)) << seed;
+      const auto select_flow = [&](std::vector<uint16_t> list) {
+        std::erase_if(list, [&](uint16_t id) { return id % kPortCount != port; });
+        return list;
+      };
+      EXPECT_EQ(select_flow(ids), select_flow(sent_ids)) << seed;
     }
     for (auto* list : {&ids, &sent_ids})
       std::erase_if(*list, [](uint16_t id) { return id % 7 == 0; });
