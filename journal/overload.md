@@ -1,5 +1,7 @@
 # Backpressure when the machine runs out of CPU time
 
+This entry describes the throttles up to 0.4.0. [Limits that follow the service](overload-service-limits.md) have replaced them.
+
 ## Problem
 
 A swing at twice the reference link rate offers 1.5 to 1.7 times what the cores can carry. The fabric

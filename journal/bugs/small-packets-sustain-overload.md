@@ -19,3 +19,4 @@
 - **Queries on a slow port:** They went before data, so those for many destinations took most of a port that was slow but not paused. Now [none is sent for held packets](../custody-status.md), and they get one frame in five beside data.
 - **Cost:** A ToR that is overloaded for another reason admits fewer small packets than before: about as many as full ones, or 24 in a batch.
 - **Test:** `LateTorInputTest` and `AdmissionLedgerTest.OverloadChargesSmallPacketsByCountIfTheirHostCanBePaused`; `RemoteProgressTest.PausedPortAccumulatesNoQueriesOrPings`. `RemoteProgressTest.QueriesTakeLessOfASlowPortThanData`.
+- **Replaced:** The charge, the input budget and their tests are gone. A port's limit under overload now [counts packets](../overload-service-limits.md), and `AdmissionLedgerTest.OverloadLeavesASixteenthOfTheIngressBufferInPacketsOfAnySize` covers it.

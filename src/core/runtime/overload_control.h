@@ -7,7 +7,8 @@
 
 namespace suvi {
 
-// Detects a lasting shortage of CPU time; see journal/overload.md. A single stall is none.
+// Detects a lasting shortage of CPU time; see journal/overload-service-limits.md. A single stall is
+// none.
 //
 // A switch that keeps running late sets kOverloadFlag in the records that pass it. The ingress ToRs
 // then send and accept only what the fabric serves; see RackWindow and AdmissionLedger.
