@@ -1,5 +1,6 @@
 #include "emulation/wire_timing.h"
 
+#include "core/wire/ipv4.h"
 #include "emulation/ideal_driver.h"
 
 namespace suvi {
@@ -29,7 +30,14 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits&
   if (elapsed > limits.dead_interval) {
     const TimePoint time = config_.is_driver_ideal ? now : now - limits.probe_period;
     for (LinkOutput& link : links_) link.schedule.DiscardIdleTime(time);
-    for (HostLink& host : hosts_) host.schedule.DiscardIdleTime(time);
+    for (size_t port = 0; port < hosts_.size(); ++port) {
+      // A frame is written whole, so the link time that remains must fit one of any size.
+      const Duration frame_time =
+          std::chrono::ceil<Duration>(config_.host_ports[port].rate.GetExactTransferTime(
+              static_cast<double>(kEthernetHeaderSize + limits.host_mtu)));
+      hosts_[port].schedule.DiscardIdleTime(
+          config_.is_driver_ideal ? now : std::min(time, now - frame_time));
+    }
   }
   for (size_t port = 0; port < links_.size(); ++port) {
     LinkOutput& link = links_[port];

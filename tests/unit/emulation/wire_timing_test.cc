@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/memory_map.h"
+#include "core/wire/ipv4.h"
 #include "test_context.h"
 
 namespace suvi {
@@ -76,6 +77,20 @@ TEST_F(WireTimingTest, LinkMakesUpForALateBatchButOnlyForOnePeriodOfAPause) {
   EXPECT_EQ(ScheduleRecord(now_ - 2 * period_), transfer_time - 2 * period_);
   BeginBatch(1e9, 20 * period_);
   EXPECT_EQ(ScheduleRecord(now_ - 20 * period_), transfer_time - period_);
+}
+
+TEST_F(WireTimingTest, SlowHostLinkMakesUpForExactlyOneFullFrameOfAPause) {
+  const SwitchLimits& limits = test_.context.limits;
+  const size_t frame_size = kEthernetHeaderSize + limits.host_mtu;
+  const Duration frame_time(frame_size * 8000);
+  ASSERT_GT(frame_time, period_);
+  SwitchConfig config = config_;
+  config.host_ports[0].rate = Rate::FromBitsPerSecond(1e6);
+  WireTiming timing(config, state_);
+  const Duration pause = 100 * period_;
+  timing.BeginBatch(now_, pause, limits);
+  EXPECT_EQ(timing.ScheduleHostOutput(0, frame_size, now_ - pause), now_);
+  EXPECT_EQ(timing.ScheduleHostOutput(0, frame_size, now_ - pause), now_ + frame_time);
 }
 
 }  // namespace

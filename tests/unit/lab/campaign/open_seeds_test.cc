@@ -26,6 +26,13 @@ TEST(CampaignSeedTest, SlowMachinesDrainInTime) {
   }
 }
 
+// A frame takes longer than a probe period on the host link of a ToR that runs for single batches.
+TEST(CampaignSeedTest, JumboFrameLeavesInTheNextRunOfASlowTor) {
+  for (const uint64_t seed : {700'791, 701'497}) {
+    EXPECT_FALSE(HasSlowChecksViolation(seed)) << "seed " << seed;
+  }
+}
+
 // A small change of the core can make any one seed pass, so the issue is open until all do.
 TEST(KnownIssueTest, ListedCampaignSeedsMeetTheirDeadlines) {
   const std::vector<uint64_t> slow_checks_seeds = {10'893,        1'200'099'173, 2'020'089'313,
