@@ -61,7 +61,7 @@ The schedule with gaps is what lets a batch's wait overlap with serialization, a
 | A window, a pacing timer or a route at the ingress | The packet counted as ready at the previous batch, which in an idle switch is a period ago | It is ready now, unless it has just been read or only full uplinks held it |
 | No next hop, or a move to another link, in transit | It kept its ready time, so it crossed the remaining links in no time | It is ready when it joins the new link's queue |
 | A host that is disconnected, unresolved or does not read | Up to two batches of frames arrived at once | The link is free only from when the host is |
-| A paused switch | Its links had all the pause's time | They have one period of it, and in the [network model](simulation-models.md) none |
+| A paused switch | Its links had all the pause's time | They have one period of it, or on a host link one full frame's time if that is longer, and in the [network model](simulation-models.md) none |
 | Transfer times rounded down to 1 ns | 1,514 bytes take 30.28 ns at 400 Gbit/s: 1% | `SerializationClock` rounds each end up and carries the error. Rounding every packet up would cost 6% at 800 Gbit/s |
 | Stamps in whole microseconds | Late, not early, but by 66 packets at 800 Gbit/s for each hop | 27 bits of nanoseconds and an exponent: 2 more bytes |
 | [A very slow link](bugs/very-slow-link-delivers-early.md) | Stamps were capped | The receiver holds the record |
@@ -69,6 +69,8 @@ The schedule with gaps is what lets a batch's wait overlap with serialization, a
 A first-in, first-out host link would have fixed resequencing in one line too. It was rejected by the arithmetic of the third option above: a batch presents packets by input port, so one late packet would push all other channels' behind it.
 
 **A wrong guess:** that a pause can always discard all its link time. A ToR that runs one batch in 40 ms then scheduled each frame to end just after that batch, and wrote it 40 ms later. `SlowHandoverTest` never became idle. A process cannot tell a pause from a wait for a core, so it keeps the one period that the shaper already allowed.
+
+**A second one:** that one period is enough. 9,014 bytes take 1.44 ms at 50 Mbit/s, so with a period of 1 ms such a frame still ended after the batch, and waited for the ToR's next run. The campaign found that in 7 of 5,000 `slow-checks` seeds. A host link now keeps the time of one full frame if that is longer, as a token bucket must hold one packet. A frame still starts no sooner than it is ready and overlaps no other, so a paused ToR is never faster than one that ran. Raising the campaign's deadline by a gap was rejected, since no physical limit requires that wait. A TAP port still has only one period, which was not tested with such frames.
 
 0.4.0 against 0.4.0 with only these fixes and the 3 more bytes of header, on `small`. They were not measured one by one, except that an earlier experiment with the resequencing fix alone took the simulated 20 ms step from 1.175 to 1.208, which is all of its rise.
 

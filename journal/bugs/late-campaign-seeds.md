@@ -8,6 +8,7 @@
 | `slow-checks` 5002010397 | A route flapped every 12 P, and each return caused a request 10 P later, so the fabric was never idle | The delay doubles with each request, until there was none for 256 P | `IdleRequestTest.BacksOffWhileARouteKeepsFlapping` |
 | `default` 56840 | A packet came 12 P after a route's return, and the request had not left yet | The first request has no delay | `IdleRequestTest.FollowsTheReturnOfARouteAtOnce` |
 | `slow-checks` 5002012710 | The packets shared a datagram of one byte over the limit, which two slow links each lost twice | [Traffic leaves such a size at once](lost-datagram-size-stays-in-use.md) | There |
+| `slow-checks` 700791, 701497 | A jumbo frame took longer on its host link than the one period that [a pause leaves](../exact-wires.md), so a ToR that runs for single batches needed a third run | The link keeps the time of one full frame | `WireTimingTest.SlowHostLinkMakesUpForExactlyOneFullFrameOfAPause` |
 
 The earlier request only shortens the time in which the first open row applies. Of 33,583 lone packets in 6,000 `slow-checks` seeds, 203 take over 80% of their deadline, against 204 before.
 
