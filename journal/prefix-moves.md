@@ -50,3 +50,8 @@ Letting the former host's ToR forward the packets needs no new record. It was no
 
 **Cost.** After a move, a ToR that has packets in flight to the former host sends nothing to the new one until the former's ToR answers. If that is down, the wait is 10 probe periods and 8 round trips from the ToR's start.
 A packet is recalled once, so a second move before its delivery leaves it where it is.
+
+## The former host's route
+
+A namespace that loses a prefix gets a route to it only after the local ToRs have delivered what they had accepted, because it could send such packets back. One packet for any absent host made that wait last `hold_timeout`, whatever `--timeout` or a signal said.
+It is now a wait of the transaction, so a signal rolls back. At `--timeout` the move goes on, as it did at `hold_timeout`: a rollback would let an unrelated absent host prevent every move. The test is `test_packet_for_an_absent_host_does_not_block_a_prefix_move`.

@@ -2,7 +2,11 @@
 
 import subprocess
 import sys
+import time
 
+import pytest
+
+from graph_fabric import wait_for_line
 from harness import TIMEOUT_S, Fabric, assert_delivery, format_settings, wait_until
 from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, run_in_host, run_ip
 from namespace_sockets import open_udp_socket, receive_numbers
@@ -58,6 +62,34 @@ def test_higher_rate_and_route_of_a_lost_prefix_follow_the_tor(make_fabric) -> N
             assert not any(changes) or fabric.get_switch("tor-0-0")["pid"] != old_pid, changes
     assert command.returncode == 0
     wait_until(lambda: list_changes() == [True, True])
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_packet_for_an_absent_host_does_not_block_a_prefix_move(make_fabric,
+                                                                is_interrupted: bool) -> None:
+    fabric = make_fabric()
+    settings = {"hold_timeout": "300s"}
+    write_hosts(fabric, "[{host: 0, prefixes: [192.0.2.0/24]}]")
+    fabric.start(settings=settings)
+    add_namespaces(fabric, 0)
+    fabric.connect_host(5).close()
+    fabric.connect_host(2).send_udp(fabric.query("status")["hosts"][5]["ip"], b"held")
+    wait_until(lambda: fabric.get_totals()["accepted"] > 0)
+    write_hosts(fabric, "[{host: 7, prefixes: [192.0.2.0/24]}]")
+    command = fabric.spawn("apply", fabric.topology, *format_settings(settings), "--timeout",
+                           "300s" if is_interrupted else "3s", stdout=subprocess.PIPE)
+    try:
+        if is_interrupted:
+            wait_for_line(command, "tor-0-0 reconfigured")
+            # The wait for the packet begins a few probe periods later.
+            time.sleep(1)
+            command.terminate()
+        command.communicate(timeout=TIMEOUT_S)
+    finally:
+        command.kill()
+    assert (command.returncode == 0) != is_interrupted
+    assert ("192.0.2.0/24" in run_ip(get_namespace(fabric, 0), "route")) != is_interrupted
+    assert fabric.connect_host(5).receive_udp() == b"held"
 
 
 def test_restored_device_follows_a_later_rate(fabric: Fabric) -> None:

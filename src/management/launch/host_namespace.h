@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "daemon/io/tap_device.h"
-#include "management/launch/fabric.h"
+#include "management/launch/transaction.h"
 
 namespace suvi {
 
@@ -36,9 +36,9 @@ void FinishDeviceRemoval(const Fabric& fabric, HostLocation location, const TapR
 // route for a prefix that a host loses must wait for the ToRs. The caller then
 // reconfigures them, calls WaitForAcceptedPackets, and calls this again.
 bool ReconcileHostNamespaces(const Fabric& fabric);
-// Waits for up to hold_timeout until each local ToR has confirmed or given up as many packets as it
-// has accepted so far.
-void WaitForAcceptedPackets(const Fabric& fabric);
+// Waits until each local ToR has confirmed or given up as many packets as it has accepted so far,
+// for at most hold_timeout and the timeout of `transaction`.
+void WaitForAcceptedPackets(Transaction& transaction);
 
 std::optional<std::string> FindHostNamespace(const Fabric& fabric, HostIndex host);
 

@@ -242,7 +242,7 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     EndPrefixMoves(fabric());
   }
   if (!are_namespaces_complete) {
-    WaitForAcceptedPackets(fabric());
+    WaitForAcceptedPackets(transaction_);
     const DirectoryLock namespace_lock = transaction_.LockDirectory();
     namespace_lock.AcquireShared();
     namespace_lock.RequireDirectory();
