@@ -6,9 +6,10 @@ import signal
 from collections.abc import Callable
 
 import pytest
-from flow_runs import HEADER, read_summary, write_file
+from flow_runs import HEADER, read_summary, run_flows, write_file
 from graph_fabric import LINKS, start_graph
 from harness import TIMEOUT_S, Fabric, wait_until
+from test_last_path import wait_for_link_down
 
 
 def test_stall_of_the_hosts_leaves_their_losses_undecided(
@@ -61,3 +62,22 @@ def test_fault_and_drain_within_a_stop_are_in_the_result(make_fabric: Callable[[
     assert [fault["action"] for fault in faults if fault["target"] == LINKS[0]] == ["cut", "heal"]
     drains = json.loads((fabric.directory / "evidence.json").read_text())["fabric"]["drains"]
     assert [drain["is_drained"] for drain in drains] == [True, True, False, False]
+
+
+def test_frames_of_an_earlier_run_break_no_promise_beside_unread_ones(
+        make_fabric: Callable[[], Fabric]) -> None:
+    fabric = start_graph(make_fabric(), settings={"probe_period": "30ms", "hold_timeout": "2s"})
+    flows = write_file(fabric, "input.csv", HEADER + "a,0,0,1,50000000,,,,\n")
+    with fabric.spawn("run", "--flows", flows, "--output-dir", fabric.directory) as process:
+        try:
+            wait_until(lambda: fabric.get_totals()["accepted"] >= 100)
+            fabric.run("fault", "kill", "tor-0")
+            # The run fills the dead ToR's socket meanwhile.
+            wait_for_link_down(fabric, "agg-0", "tor-0")
+        finally:
+            process.kill()
+    flows = write_file(fabric, "input.csv", HEADER + "a,0,0,1,1000,,,,\nb,2,0,1,100000,,,,\n")
+    faults = write_file(fabric, "faults.csv",
+                        "at_s,action,target,value\n0,restart,tor-0,\n1.5,kill,tor-0,\n")
+    summary = run_flows(fabric, flows, "--faults", faults)
+    assert summary["packets"]["foreign"] > 0 and summary["packets"]["missing"] > 0

@@ -53,7 +53,10 @@ void AddProcessFault(const Topology& topology, const FaultRecord& record,
   const SwitchStatus status = state.GetStatus(fault.target);
   state.Apply(fault);
   if (state.GetStatus(fault.target) == status) return;
-  const auto is_later = [&](const FaultRecord& other) { return other.end > record.end; };
+  // An initial fault has the time zero, but also precedes the records from before the start.
+  const auto is_later = [&](const FaultRecord& other) {
+    return !other.preceded_run && other.end > record.end;
+  };
   const auto last = next == nullptr ? faults.rbegin() : faults.rend() - (next - faults.data());
   faults.insert(std::find_if_not(last, faults.rend(), is_later).base(), record);
 }

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "lab/check/digests.h"
+#include "lab/check/earlier_input.h"
 #include "lab/check/host_evidence.h"
 #include "lab/check/ideal_time.h"
 #include "lab/check/job_bounds.h"
@@ -59,25 +60,6 @@ std::vector<FlowResult> EvaluateFlows(const Evidence& evidence, const FlowTable&
                        flow.destination, sender.state, flow.job});
   }
   return results;
-}
-
-// A ToR that was stopped at the start can have frames of earlier clients in its sockets, which no
-// counter has until it accepts them. They are packets from before the run, like those in custody. A
-// packet of the run that it accepted twice would arrive as a duplicate.
-void CountEarlierInput(Evidence& evidence) {
-  FabricEvidence& fabric = evidence.fabric;
-  for (const FaultRecord& record : fabric.faults) {
-    const SwitchId rack = record.fault.target;
-    if (!record.preceded_run || record.fault.is_link_fault() ||
-        rack >= fabric.accepted_packets.size()) {
-      continue;
-    }
-    const uint64_t count = std::max<int64_t>(-CountUnreadPackets(evidence, rack), 0);
-    fabric.accepted_packets[rack] -= count;
-    fabric.totals.accepted -= count;
-    fabric.initial_custody_packets[rack] += count;
-    fabric.totals.initial_in_custody += count;
-  }
 }
 
 // See HostEvidence::bucket_wiped_flows.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "lab/check/earlier_input.h"
 #include "lab/check/fabric_state.h"
 
 namespace suvi {
@@ -64,8 +65,8 @@ bool Verdicts::HasBrokenPromise() const {
 
 Verdicts JudgePromises(const Evidence& evidence) {
   Verdicts verdicts;
-  verdicts[Promise::kOrder] = JudgeOrder(evidence);
-  verdicts[Promise::kAccounting] = JudgeAccounting(evidence);
+  verdicts[Promise::kOrder] = JudgeWithEarlierInput(evidence, JudgeOrder);
+  verdicts[Promise::kAccounting] = JudgeWithEarlierInput(evidence, JudgeAccounting);
   verdicts[Promise::kFailover] = JudgeFailover(evidence, verdicts.failover);
   verdicts[Promise::kFallback] = JudgeFallback(evidence);
   verdicts[Promise::kBalance] = JudgeBalance(evidence, verdicts.balance);

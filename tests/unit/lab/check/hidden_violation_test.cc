@@ -296,6 +296,34 @@ TEST(HiddenViolationTest, OnlyATorThatWasStoppedAtTheStartCanAcceptEarlierFrames
   }
 }
 
+// Three packets of the run stay unread, while the ToR accepts `earlier_count` from before the run.
+Verdicts JudgeEarlierFramesBesideUnreadOnes(int earlier_count, int excess_delivery_count = 0) {
+  ScriptedRun run;
+  run.Start({.initial_faults = {{.action = FaultAction::kKill, .target = run.GetId("tor-0-0")}}});
+  run.Inject("restart", "tor-0-0");
+  run.AddCompletedFlow(kInterPodFlow);
+  SwitchCounters& counters = run.GetCounters("tor-0-0");
+  for (int index = 0; index < 3; ++index) run.LosePacket(0, LossReason::kIngressCrash);
+  counters.unconfirmed[LossReason::kIngressCrash].Add(-3);
+  counters.accepted.Add(earlier_count - 3);
+  counters.confirmed.Add(earlier_count);
+  run.GetCounters("tor-1-0").delivered.Add(earlier_count + excess_delivery_count);
+  run.records.hosts[kInterPodFlow.destination].foreign_packets = earlier_count;
+  run.Inject("kill", "tor-0-0");
+  return run.Finish().verdicts;
+}
+
+TEST(HiddenViolationTest, EarlierFramesBesideUnreadOnesAreUndecided) {
+  EXPECT_THAT(JudgeEarlierFramesBesideUnreadOnes(0)[Promise::kAccounting], Passes());
+  for (const int earlier_count : {2, 5}) {
+    const Verdicts verdicts = JudgeEarlierFramesBesideUnreadOnes(earlier_count);
+    EXPECT_THAT(verdicts[Promise::kOrder], IsNotExercised());
+    EXPECT_THAT(verdicts[Promise::kAccounting], IsNotExercised());
+  }
+  EXPECT_THAT(JudgeEarlierFramesBesideUnreadOnes(2, 4)[Promise::kAccounting],
+              FailsWith("deliveries"));
+}
+
 TEST(HiddenViolationTest, PacketsHeldAtTheStartHideOnlyAsManyDeliveries) {
   for (const int excess_count : {2, 3}) {
     ScriptedRun run;
