@@ -173,6 +173,8 @@ struct LinkCounters {
   Counter unanswered_period_count;
   // The periods that the link has yet to be up after a drain; see RouteTable.
   Counter drain_memory_periods;
+  // Gauge: the far end was drained when the link was last up; see RouteTable::RecordFarDrains.
+  Counter has_far_drain;
 };
 
 // One host port of a ToR. Bytes are those of Ethernet frames.

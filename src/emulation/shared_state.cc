@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "core/routing/route_table.h"
 
 namespace suvi {
 namespace {
@@ -72,7 +73,10 @@ void SharedState::Reconfigure(const SwitchConfig& config) const {
     const std::optional<PortIndex> previous_port =
         FindLink(link.neighbor_label, kMaxLinksPerSwitch);
     if (!previous_port) {
-      sources[port].emplace(PortState());
+      // The far end may remember a drain from before the link's removal, or from earlier state.
+      sources[port]
+          .emplace(PortState())
+          .link_counters.drain_memory_periods.Set(kDrainMemoryPeriods);
       continue;
     }
     new_ports[*previous_port] = port;

@@ -136,3 +136,36 @@ def test_drain_that_only_another_local_switch_remembers_is_no_record(
     first.run("fault", "kill", "agg-0")
     assert "reaches too few" in apply_graph(first, expected_status=3,
                                             **remove_link(graph, "tor-0:agg-0")).stderr
+
+
+def test_outdated_drain_from_another_separated_switch_is_no_record(
+        make_fabric: MakeFabric) -> None:
+    first, second, graph = start_graph_on_two_machines(make_fabric, "agg-0", "agg-1")
+    graph["links"] = [*graph["links"], "agg-0:agg-1"]
+    for machine in (first, second):
+        apply_graph(machine, **graph)
+    wait_until_healthy(first, second)
+    second.run("drain", "tor-0:agg-0")
+    cut_links(first, ["agg-0:agg-1", *(f"agg-1:tor-{rack}" for rack in range(3))])
+    second.run("undrain", "tor-0:agg-0")
+    wait_until(lambda: any(route["rack"] == route["next_hop"] == "tor-0"
+                           for route in first.query("show", "routes", "agg-0")["routes"]))
+    cut_links(first, [f"agg-0:tor-{rack}" for rack in range(3)])
+    wait_for_link_down(first, "agg-0", "tor-0")
+    first.run("fault", "restart", "agg-0")
+    first.run("fault", "heal", "agg-0:agg-1")
+    wait_until(lambda: first.get_link("agg-0", "agg-1")["up"])
+    assert "reaches too few" in apply_graph(first, expected_status=3,
+                                            **remove_link(graph, "tor-0:agg-0")).stderr
+
+
+def test_link_that_is_added_again_in_a_partition_is_no_path(make_fabric: MakeFabric) -> None:
+    first, second, graph = start_graph_on_two_machines(make_fabric, "tor-0", "tor-1", "agg-0",
+                                                       "agg-1")
+    wait_until_healthy(first, second)
+    first.run("drain", "tor-2:agg-1")
+    separate_last_rack(first, second)
+    apply_graph(first, **remove_link(graph, "tor-2:agg-1"))
+    apply_graph(first, **graph)
+    apply_graph(second, **remove_link(graph, "tor-2:agg-1"))
+    assert_last_link_is_kept(first, graph)

@@ -73,8 +73,10 @@ void ReadLocalSwitch(const Fabric& fabric, SwitchId id, SwitchConditions& condit
     conditions.link_ends[index] =
         ReadLocalLinkEnd(fabric, id, neighbor, conditions.link_ends[index]);
     const std::optional<PortIndex> port = fabric.FindPort(id, neighbor);
-    conditions.is_formerly_drained[index] =
-        port && fabric.GetSharedState(id).counters().links[*port].drain_memory_periods.Get() > 0;
+    const LinkCounters link =
+        port ? fabric.GetSharedState(id).counters().links[*port] : LinkCounters();
+    conditions.is_formerly_drained[index] = link.drain_memory_periods.Get() > 0;
+    conditions.has_seen_far_drain[index] = is_running && link.has_far_drain.Get() != 0;
   }
 }
 
@@ -116,18 +118,6 @@ std::set<SwitchId> FindJoinedSwitches(const Topology& topology, const FabricView
   return reached;
 }
 
-// Returns the entry of `id`, which has `map` itself, with has_seen_far_drain.
-SwitchConditions ReadFarDrains(const Topology& topology, const FabricView& map, SwitchId id) {
-  SwitchConditions conditions = map[id];
-  for (size_t port = 0; port < conditions.link_ends.size(); ++port) {
-    const SwitchId neighbor = GetNeighbor(topology, id, port);
-    const size_t far_port = topology.links[topology.switches[id].links[port]].GetPort(neighbor);
-    conditions.has_seen_far_drain[port] =
-        map[neighbor].is_in_map && map[neighbor].flooded_grades[far_port] > LinkGrade::kRemoved;
-  }
-  return conditions;
-}
-
 // Returns nothing if no local switch answers. A map is stale beyond the switches that its owner
 // reaches, so each running local switch that no earlier map's owner reaches is asked too. Of an
 // entry that is stale in all maps, the latest version counts.
@@ -146,8 +136,7 @@ std::optional<FabricView> RequestMaps(const Fabric& fabric) {
     if (!view) view = map;
     if (fabric.local_switches().size() == map->size()) break;
     for (const SwitchId other : FindJoinedSwitches(fabric.topology(), *map, CarriesMap, {id})) {
-      if (current_ids.insert(other).second)
-        (*view)[other] = ReadFarDrains(fabric.topology(), *map, other);
+      if (current_ids.insert(other).second) (*view)[other] = (*map)[other];
     }
     for (size_t other = 0; other < map->size(); ++other) {
       if (current_ids.contains(other) || (*map)[other].sequence <= (*view)[other].sequence)

@@ -34,8 +34,7 @@ struct SwitchConditions {
   std::vector<LinkGrade> flooded_grades;
   // The link has not worked since a drain of this end.
   std::vector<bool> is_formerly_drained;
-  // In the map that this switch has, the link's other end is drained or lacks the link. It is false
-  // if no running local switch shares that map.
+  // LinkCounters::has_far_drain of a running local switch; false for any other.
   std::vector<bool> has_seen_far_drain;
   // Of the topology file that the switch runs.
   size_t rack_count = kMaxRackCount;
