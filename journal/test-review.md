@@ -151,7 +151,10 @@ This covers the changes since release 0.4.0. All decisions are model-labelled. A
 | A prefix move no longer refuses beside unread or stored frames | Stricter: the same frames must arrive, and a later one is refused | |
 | Dependents of a silent machine do not start; a loss that only a stall of `run` explains is `not_exercised` | Stricter, with the same time limits | |
 | TAP tests of counted losses kill both holders too, or expect delivery | As strict, or stricter. A fixed sleep of 0.5 s replaces one wait, for a counter that is now retained | |
-| The tests of the shaper, of the wait for last fragments, of partly written frames and of capped stamps are replaced | As strict: each property that users see has a successor | |
+| The tests of the shaper, of partly written frames and of capped stamps are replaced | As strict: each property that users see has a successor | |
+| The wait for a last fragment was deleted with its tests, and then returned without them | **Weaker**: nothing checked its timeout, its end at the flow's next packet, or its limits | `IncompleteDatagramWaitsForItsTimeoutOrItsFlowsNextPacket` and `WaitingDatagramsDisplaceNoFrame`, on a pausable queue |
+| On a slow link, a first fragment without its last now arrives after another flow's packet | **Weaker** for that fragment's delay, by at most 500 ms. A waiting frame can no longer expire | The manual states the wait |
+| `LateRackTest` has 128 channels instead of 200 | Right: a rack has at most 128 hosts | |
 | `HostPortThatReturnsStillKnowsWhatItDelivered` runs 200 ms longer | Same assertion, on 31 more frames that wait for ARP | |
 | `WipeOfTwoFlowsInOneBucketDoesNotPass` passes if the digests agree | Right, and its undecided case stays | |
 | The independent checks, the port fuzzer and the crash benchmarks exempt no unread frame | Stricter | |
@@ -170,6 +173,7 @@ No test bounds the heartbeat thread's CPU time, which replaces the limit of 64 k
 | A copied run directory | Accepted. A move between file systems makes the same calls as a backup and a deletion |
 | The carrier without privileges | Accepted behind a router. **Refuted** on one segment: beside an `INCOMPLETE` entry, an unprivileged broadcast arrived and a unicast did not, so broadcast heartbeats could keep the link |
 | A kill between `accept` and `sendmsg` | **Not a necessity.** A shared descriptor table has no such window, and was [rejected for its costs](port-holders.md). It is within the earlier exception 1 |
+| The size of an interrupted TAP read | **Not a necessity**: clearing the buffer after each read would at least keep older bytes out, at a cost. It needs a malformed raw frame in the one read that a kill interrupts. The manual now states it |
 | Notices after a wipe | **Not a necessity**: notices could carry a sequence, as data does. The `pass` stays within exception 1, which bounds the losses by count |
 | Clock offsets with flows in one direction | **Refuted**: timestamped pings between hosts would give the other bound. The verdict is `not_exercised`, so no result is wrong |
 | A busy hang on an overloaded core | Accepted that it looks like a wait. **Refuted** that traffic must therefore stay: 0.4.0 left both within 10 P, and a switch without a core [blocked a longer path](bugs/starved-switch-blocks-detour.md) without a bound. It is now left after 32 P |

@@ -239,6 +239,12 @@ class BusyLink {
     return ids_;
   }
 
+  // Returns the IP identifications of the frames that have left since the previous call.
+  std::vector<uint16_t> TakeIdsAfter(Duration duration) {
+    for (const TimePoint end = now_ + duration; now_ < end;) PopFrame();
+    return std::exchange(ids_, {});
+  }
+
  private:
   void PopFrame() {
     queue_.ExpireDatagrams(kFirstHashedQueue, now_);
@@ -296,6 +302,32 @@ TEST(TapFragmentTest, DatagramThatTheHostHasSpreadLeavesWhole) {
   const std::vector<uint16_t> ids = link.DrainIds();
   EXPECT_EQ(ids.size(), 440);
   EXPECT_TRUE(std::ranges::is_sorted(ids));
+}
+
+TEST(TapFragmentTest, IncompleteDatagramWaitsForItsTimeoutOrItsFlowsNextPacket) {
+  BusyLink link;
+  link.PushFragment(/*port=*/1, /*id=*/10, /*index=*/0, /*count=*/2);
+  link.PushFrame({.port = 2, .id = 20, .protocol = IPPROTO_UDP});
+  EXPECT_THAT(link.TakeIdsAfter(10ms), ElementsAre(20));
+  link.PushFrame({.port = 1, .id = 11, .protocol = IPPROTO_UDP});
+  EXPECT_THAT(link.TakeIdsAfter(10ms), ElementsAre(10, 11));
+  link.PushFragment(/*port=*/1, /*id=*/12, /*index=*/0, /*count=*/2);
+  EXPECT_THAT(link.TakeIdsAfter(kFragmentTimeout - 10ms), testing::IsEmpty());
+  EXPECT_THAT(link.TakeIdsAfter(20ms), ElementsAre(12));
+}
+
+TEST(TapFragmentTest, WaitingDatagramsDisplaceNoFrame) {
+  // The first case exceeds the limit of flows, and the second the queue's capacity.
+  for (const auto& [flow_count, fragment_count] : {std::pair(200, 1), {60, 60}}) {
+    BusyLink link;
+    for (int flow = 1; flow <= flow_count; ++flow) {
+      const auto id = static_cast<uint16_t>(flow);
+      for (int index = 0; index < fragment_count; ++index) {
+        link.PushFragment(/*port=*/id, id, index, fragment_count + 1);
+      }
+    }
+    EXPECT_EQ(link.DrainIds().size(), flow_count * fragment_count);
+  }
 }
 
 // Threads send on few sockets, and some datagrams lack a fragment. The port may not give a datagram
