@@ -16,7 +16,7 @@ from experiment import DEFAULT_PROGRAM
 
 # For the release build with GCC 12 on x86-64. Raising it takes a line in
 # journal/instruction-count.md.
-RECORDED_INSTRUCTIONS_PER_PACKET = 27036
+RECORDED_INSTRUCTIONS_PER_PACKET = 29029
 TOLERANCE = 0.03
 
 

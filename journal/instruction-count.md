@@ -22,6 +22,7 @@ Each rise needs a row with its reason.
 | 24,865 | [Custody that outlives the process](custody-commits.md#cost): 23,342 before and 25,419 after, so 2,077 for a checksum and about five record changes for each packet |
 | 26,016 | The fixes in [bugs/](bugs/). Weighting acknowledgments by capacity and the other balance fixes take 265; the other 886 were not attributed |
 | 27,036 | Counts [by port](bugs/other-traffic-fails-accounting.md) and [by flow bucket](bugs/wipe-hides-loss.md), together with other fixes: 26,328 before |
+| 29,029 | 27,215 before, on the same machine. Estimated from the differences by class: [wait samples](wait-samples.md) with their collection and output about 600; the simulator's models and heartbeats about 300; the transport's [limits under overload](overload.md), custody status and digests about 400; exact wires, wider stamps and the rest about 500 |
 
 With the later fixes of 0.4.0 the count is 26,329, within the 3%.
 

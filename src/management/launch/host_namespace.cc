@@ -378,6 +378,11 @@ void CreateOrRepairNamespace(const Fabric& fabric, HostIndex host,
 
 }  // namespace
 
+bool HasTapInputForDeadTor(const Fabric& fabric, HostIndex host) {
+  const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
+  return record && HasPacketsForDeadTor(fabric, GetHostLocation(fabric.topology(), host), *record);
+}
+
 std::optional<std::string> FindHostNamespace(const Fabric& fabric, HostIndex host) {
   const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
   if (!record || record->namespace_name.empty()) return std::nullopt;

@@ -40,6 +40,9 @@ bool ReconcileHostNamespaces(const Fabric& fabric);
 // for at most hold_timeout and the timeout of `transaction`.
 void WaitForAcceptedPackets(Transaction& transaction);
 
+// Whether `host` has a TAP device and a dead ToR, whose next start would forward its packets.
+bool HasTapInputForDeadTor(const Fabric& fabric, HostIndex host);
+
 std::optional<std::string> FindHostNamespace(const Fabric& fabric, HostIndex host);
 
 // Replaces this process with a program in the namespace of `host`, under its host name.

@@ -16,7 +16,9 @@
 #include "management/launch/cpu_assignment.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/holder_processes.h"
+#include "management/launch/host_namespace.h"
 #include "management/launch/machine.h"
+#include "management/launch/port_changes.h"
 #include "management/launch/readiness.h"
 #include "management/launch/supervision_record.h"
 #include "management/launch/supervisor.h"
@@ -72,6 +74,25 @@ size_t RemoveFabric(const fs::path& run_directory, const fs::path& directory) {
   return process_count;
 }
 
+// The ports of dead ToRs stay open, so hosts' writes have succeeded.
+void RequireNoWaitingInput(const Fabric& fabric) {
+  const Topology& topology = fabric.topology();
+  for (const SwitchId id : fabric.local_switches()) {
+    const TopologySwitch& entry = topology.switches[id];
+    if (entry.host_ports.empty()) continue;
+    bool has_input = CountStoredPackets(fabric.directory(), entry.name, 0) > 0;
+    for (size_t port = 0; port < entry.host_ports.size() && !has_input; ++port) {
+      has_input = HasTapInputForDeadTor(
+          fabric, topology.addresses.GetHostIndex({id, static_cast<HostPortIndex>(port)}));
+    }
+    if (!has_input) continue;
+    throw OperationError(fmt::format(
+        "{} is dead, and frames of its hosts wait for it; start the switches with `suvi fault "
+        "restart`, or discard the frames with `suvi down`",
+        entry.name));
+  }
+}
+
 // Returns an empty, locked fabric directory. A fabric without a live switch or a packet is
 // replaced.
 std::pair<fs::path, DirectoryLock> ClaimDirectory(const fs::path& run_directory, size_t size) {
@@ -92,6 +113,7 @@ std::pair<fs::path, DirectoryLock> ClaimDirectory(const fs::path& run_directory,
                       "fault restart`, or discard the packets with `suvi down`",
                       run_directory.string(), packet_count));
     }
+    if (fabric) RequireNoWaitingInput(*fabric);
     RemoveFabric(run_directory, directory);
   }
 }

@@ -22,8 +22,9 @@ size_t CountAcceptedPackets(double late_period_count, size_t packet_size, bool i
 
 TEST(AdmissionLedgerTest, OverloadLeavesASixteenthOfTheIngressBufferInPacketsOfAnySize) {
   const size_t buffer_count = SwitchLimits(MakeTestConfig()).ingress_buffer_size / 1500;
+  const size_t expected_count = buffer_count / 16 + 1;
   for (const size_t packet_size : {60, 1500}) {
-    EXPECT_EQ(CountAcceptedPackets(0.5, packet_size, /*is_pausable=*/true), buffer_count / 16 + 1);
+    EXPECT_EQ(CountAcceptedPackets(0.5, packet_size, /*is_pausable=*/true), expected_count);
   }
   EXPECT_GE(CountAcceptedPackets(0.2, 1500, /*is_pausable=*/true), buffer_count);
 }

@@ -56,7 +56,7 @@ TEST_P(LateBatchTest, ChangesNoMapAndNoProbePeriod) {
     const WireService& service = process.shared_state().service();
     longest_period = std::max(longest_period, service.due_time.Get() - service.last_time.Get());
     if (!process.config().is_tor()) return;
-    for (RackId rack = 0; rack < fabric_.topology().addresses.rack_count(); ++rack) {
+    for (size_t rack = 0; rack < fabric_.topology().addresses.rack_count(); ++rack) {
       if (rack != process.config().id &&
           process.core().routes().GetStatus(rack) != RouteStatus::kTrusted) {
         ++untrusted_count;
