@@ -61,8 +61,7 @@ class HeartbeatThread final : private HeartbeatOutput {
   EmulatedHeartbeat heartbeat_;
   HangDetector hang_detector_;
   FileDescriptor timer_;
-  // As the batches last found them.
-  TimePoint late_time_;
+  // Of timer_.
   TimePoint wake_time_;
   // Of the last RunAgent.
   TimePoint run_time_;
