@@ -16,6 +16,12 @@ HangDetector::HangDetector()
 
 Duration HangDetector::GetCpuTime() const { return ReadClock(cpu_clock_); }
 
+void HangDetector::SampleCpuTime() {
+  // In this order, a preemption between the readings makes the result smaller, which is safe.
+  const TimePoint now = GetMonotonicTime();
+  idle_time_.Set(now - GetCpuTime());
+}
+
 std::optional<uint64_t> HangDetector::ReadSleepCount() const {
   constexpr std::string_view kCountLabel = "\nvoluntary_ctxt_switches:\t";
   // The lists of groups and processors make the file's size vary.
@@ -31,12 +37,15 @@ std::optional<uint64_t> HangDetector::ReadSleepCount() const {
 }
 
 bool HangDetector::IsHung(TimePoint now, Duration timeout, Duration max_cpu_time) {
+  const TimePoint idle_time = idle_time_.Get();
   const TimePoint progress_time = progress_time_.Get();
   if (now - timeout <= progress_time) return false;
   const Duration cpu_time = GetCpuTime();
   const std::optional<uint64_t> sleep_count = ReadSleepCount();
   if (progress_time != progress_time_.Get()) return false;
-  if (sample_.progress_time != progress_time) sample_ = {progress_time, cpu_time, sleep_count};
+  if (sample_.progress_time != progress_time) {
+    sample_ = {progress_time, std::min(cpu_time, progress_time - idle_time), sleep_count};
+  }
   // A thread that wakes up and sleeps again mostly waits for a core on a busy machine.
   const std::optional<uint64_t> previous_count = std::exchange(sample_.sleep_count, sleep_count);
   const bool has_slept = !sleep_count || (previous_count && previous_count != sleep_count);

@@ -18,10 +18,11 @@ class HangDetector {
 
   // For the watched thread. `time` is the present, or the end of a sleep that it begins.
   void RecordProgress(TimePoint time) { progress_time_.Set(time); }
+  // Makes the first IsHung call after a hang exact, unless the thread has waited meanwhile.
+  void SampleCpuTime();
   [[nodiscard]] Duration GetCpuTime() const;
 
-  // For the other thread. A hang takes over `timeout`. A busy one also takes `max_cpu_time`,
-  // from the first call after that.
+  // For the other thread. A hang takes over `timeout`. A busy one also takes `max_cpu_time`.
   bool IsHung(TimePoint now, Duration timeout, Duration max_cpu_time);
 
  private:
@@ -38,7 +39,9 @@ class HangDetector {
   clockid_t cpu_clock_ = 0;
   FileDescriptor status_file_;
   SharedValue<TimePoint> progress_time_;
-  // Its cpu_time is that of the first call which found no progress since its progress_time.
+  // The monotonic time less the CPU time, at SampleCpuTime. It never decreases.
+  SharedValue<TimePoint> idle_time_;
+  // Its cpu_time is the most that the thread can have used until its progress_time.
   Sample sample_;
 };
 

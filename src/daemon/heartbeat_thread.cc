@@ -64,6 +64,7 @@ HeartbeatThread::HeartbeatThread(const SwitchConfig& config, SharedState state,
       heartbeat_(config, state, *this, seed, GetMonotonicTime()),
       timer_(CheckSystemCall(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC),
                              "timerfd_create")),
+      late_time_(heartbeat_.state().late_time.Get()),
       wake_time_(heartbeat_.GetWakeTime()),
       recovery_clock_(recovery_clock) {
   recovery_clock_->Advance(GetMonotonicTime());
@@ -116,8 +117,12 @@ void HeartbeatThread::FinishStart() {
 }
 
 void HeartbeatThread::FinishBatch(TimePoint deadline) {
-  const TimePoint wake_time = heartbeat_.GetWakeTime();
-  if (std::exchange(wake_time_, wake_time) != wake_time) SetTimer(wake_time);
+  const TimePoint late_time = state().late_time.Get();
+  if (std::exchange(late_time_, late_time) != late_time) {
+    const TimePoint wake_time = heartbeat_.GetWakeTime();
+    if (std::exchange(wake_time_, wake_time) != wake_time) SetTimer(wake_time);
+    hang_detector_.SampleCpuTime();
+  }
   const TimePoint now = GetMonotonicTime();
   hang_detector_.RecordProgress(std::max(deadline, now));
   if (creation_time_ != kNever && (now >= creation_time_ || HasCarriedData())) StartThread();

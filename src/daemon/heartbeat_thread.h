@@ -61,7 +61,8 @@ class HeartbeatThread final : private HeartbeatOutput {
   EmulatedHeartbeat heartbeat_;
   HangDetector hang_detector_;
   FileDescriptor timer_;
-  // Of timer_.
+  // As the batches last found them.
+  TimePoint late_time_;
   TimePoint wake_time_;
   // Of the last RunAgent.
   TimePoint run_time_;

@@ -31,6 +31,7 @@ bool IsFoundHung(const std::function<void()>& step, Duration max_cpu_time, Durat
     is_finished = true;
     return is_hung;
   });
+  detector.SampleCpuTime();
   detector.RecordProgress(GetMonotonicTime());
   is_started = true;
   while (!is_finished) step();
