@@ -54,7 +54,29 @@ The price is that a removed link never becomes quiet: 410 datagrams and 15 kB a 
 ## Results
 `LateBatchTest` gives switches one batch in 3 to 30 P (simulated). No link goes down and no map changes, and a kill, a pause and each kind of cut are still left within 10 P.
 
+On real processes, with 208 switches (6 reference pods) on 4 cores of a busy virtual machine, P = 50 ms, and one run each:
+
+| Case | Result |
+|---|---|
+| Uniform load of 0.5, over three times the capacity | No link down, with `SCHED_FIFO`, with only the short time slice, and with neither. The threads take 10 to 13% of the switches' CPU time |
+| Load 0.35, with a kill, a pause, a cut and two one-way cuts | `failover` passes, with 5 of 5 faults judged, within 8.2 P. Only the 36 failed link ends go down |
+| The main thread is stopped | Its links are down after 3 to 6 P, and after 4 to 8 P under overload |
+| The main thread spins | 4 to 9 P, and 15 to 22 P under overload |
+| 160 switches with P = 10 ms, whose probes alone fill the cores | 3 link failures instead of 318, but the threads take a third of the CPU time |
+
+Linux 6.1 was not run. The code needs no later interface, and the run with neither setting used no time slice of its own.
+
+**A healthy fabric pays more than the 1% that was intended.** Its threads do not wake, but the batches' system calls run on a cold cache. Two fabrics of 112 switches ran side by side on the same cores, with and without heartbeats, four times. Idle, the CPU time rose by 5 to 8%. At a load of 0.2 it rose by 2 and 4% in the two runs without a late batch, and by 4 and 6% in the others. The cost is for each switch and period, and these switches have half the links of the reference preset's. `perf` on the idle fabric:
+
+| Part | Share | Attempt or idea |
+|---|---|---|
+| Postponing the timer | 4.4% | Every second period would do only if lateness could be noticed after 3 P, which leaves a neighbor no time to read the heartbeat |
+| Reading the CPU clock | 2.7% | Tried without, in the commit "Sample no CPU time in a healthy switch": a spinning switch was then left after 11 P |
+| Reference counts of a shared descriptor table | 2% | Not tried: a table of the thread's own, whose sockets would outlast the switch's lock at an exit |
+
+Under overload most heartbeats are not needed: 90% of the recorded stalls were under 4.6 P. A later start would save them, at the same price as the timer's.
+
 ## Limits
 - **A loss near 100%.** A cut must show within `hold_timeout`, and n datagrams are all lost with probability p^n, which is also all that a cut shows. The 1,536 copies of the last three quarters fail once in 5 million silences at 99%, and once in five at 99.9%. The same certainty at 99.9% needs 15,400 for each dead neighbor, and at 99.99% 154,000: 5.5 MB on each of its links. Every rate only moves the limit. Such a link delivers under one datagram in 100, so its packets would wait for minutes anyway.
 - **A lost carrier without `CAP_NET_ADMIN`.** Another program's packet during the outage leaves an unresolved ARP entry. Linux then queues all datagrams to that next hop, and repeats its request after a second. An unprivileged process can neither change the entry nor send ARP itself, and the neighbor hears exactly what a long outage would give it.
-- **A busy loop on an overloaded core.** Until it has used more CPU time than a legitimate step, it differs in nothing from a switch that waits. With P/4 as that limit and a share s of a core, heartbeats end after P/(4s). The link is then left within 10 P if s is over about 1/12. A lower limit would take long steps for hangs.
+- **A busy loop on an overloaded core.** Until it has used more CPU time than a legitimate step, it differs in nothing from a switch that waits. With P/4 as that limit and a share s of a core, heartbeats end after P/(4s). The link is then left within 10 P if s is over about 1/12, and was left after 15 to 22 P among 52 busy switches on a core. A lower limit would take long steps for hangs.
