@@ -30,6 +30,10 @@ Duration FindLastStart(std::span<const FaultRecord> faults, std::span<const Unpl
   return start;
 }
 
+uint64_t GetRestartHashCount(const SharedState& state) {
+  return state.counters().hashed_packets[FallbackReason::kRestart].Get();
+}
+
 }  // namespace
 
 FallbackMonitor::FallbackMonitor(const WatchedFabric& fabric)
@@ -77,10 +81,16 @@ bool FallbackMonitor::HandleSample(SwitchId sender, const HeaderSample& sample) 
   if (sample.fallback == FallbackReason::kRestart) {
     // A link's data queue is FIFO. Until a balanced packet leaves it, a hashed one can have waited
     // there since before the first balanced packet on another link.
-    const Duration choice_time =
+    Duration choice_time =
         progress.balanced_ports[sample.port]
             ? time
             : std::min(sample.time, progress.first_balanced_time) - fabric_.start_time;
+    // Without a balanced sample, only the counter separates the choice from the wait in the queue.
+    if (progress.restart_hash_count == GetRestartHashCount(*fabric_.states[sender])) {
+      // A poll takes its time before it reads the counter, and can stall in between.
+      const Duration restart_time = progress.restart_begin - fabric_.start_time;
+      choice_time = std::min(choice_time, std::max(progress.restart_hash_count_time, restart_time));
+    }
     std::vector<Duration>& times = progress.restart_hash_times;
     if (!times.empty() && times.back() / bin_width == choice_time / bin_width &&
         times.back() <= choice_time) {
@@ -118,13 +128,16 @@ void FallbackMonitor::Poll(Duration now) {
       kSettlingPeriods / kBinPeriods + 2 + gap / (kBinPeriods * fabric_.probe_period());
   for (const SwitchId id : fabric_.switches) {
     const SharedState& state = *fabric_.states[id];
+    SwitchProgress& progress = switches_[id];
+    const uint64_t hash_count = GetRestartHashCount(state);
+    if (std::exchange(progress.restart_hash_count, hash_count) != hash_count)
+      progress.restart_hash_count_time = now;
     const uint64_t table_full = state.counters().hashed_packets[FallbackReason::kTableFull].Get();
     if (table_full == 0) continue;
     uint64_t sent = 0;
     for (size_t port = 0; port < state.port_count(); ++port) {
       sent += state.GetWireCounters(port).tx_data_packets.Get();
     }
-    SwitchProgress& progress = switches_[id];
     const uint64_t new_table_full =
         table_full - std::exchange(progress.table_full_packets, table_full);
     const uint64_t new_sent = sent - std::exchange(progress.sent_packets, sent);

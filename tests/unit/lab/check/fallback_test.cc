@@ -70,6 +70,18 @@ TEST_F(FallbackTest, FailsOnReportedEndWithoutABalancedPacket) {
   EXPECT_THAT(Judge(), FailsWith("still hashed 60.0 periods"));
 }
 
+TEST_F(FallbackTest, CounterDatesQueuedPacketsWithoutABalancedSample) {
+  Counter& count = run.GetCounters("tor-0-0").hashed_packets[FallbackReason::kRestart];
+  Restart();
+  run.Advance(11, [&] { SendHashed(FallbackReason::kRestart); });
+  const uint64_t final_count = count.Get();
+  run.Advance(50, [&] {
+    SendHashed(FallbackReason::kRestart);
+    count.Set(final_count);
+  });
+  EXPECT_THAT(Judge(), Passes());
+}
+
 TEST_F(FallbackTest, FailsOnBalancingBeforeFallbackEnds) {
   Restart();
   run.Advance(2, [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
