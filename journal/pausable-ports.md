@@ -93,17 +93,32 @@ Two racks at 100 Mbit/s, with blocking UDP senders. Nothing was reordered or rep
 | The launcher and a ToR killed together, of 15,000 | 618 to 639 | 0 |
 
 In one run of the second row, at a load average of 110, the receivers gave up after 1.5 s without a datagram, and no loss was counted. A start then took the RTNL lock about 12 times for each port, and other programs held it
-for up to 0.34 s in later runs. A start now takes it three times.
+for up to 0.34 s in later runs. A start now takes it three times, and all six rows then lost nothing in three runs in a row.
 
 | One run, or three alternating | Before | Now |
 |---|---|---|
 | Median ping beside 32 TCP flows; 128; ms | 1.1; 1.1 | 1.2; 1.2 |
 | Median TCP echo beside them, ms | 1.4; 1.6 | 1.6; 1.5 |
 | Median ping beside 4 UDP elephants: to another host; to their destination, ms | 1.2; 1.4 | 1.1; 1.3 |
+| Median of a small UDP flow to their destination, ms | 26 | 30 |
 | `tcp_throughput.py`, Gbit/s | 5.9 to 6.2 | 5.4 to 6.0 |
 | `tap_forwarding.py`, Gbit/s | 4.9 to 8.0 | 4.1 to 7.5 |
 
-It is not faster. The port's reads, writes and checksums are 13% of that benchmark's CPU time.
+It is not faster. The port's reads, writes and checksums are 13% of the first benchmark's CPU time in 0.4.0. All but the small UDP flow were measured before destinations changed queues and fragments were held.
+
+Linux 6.1 ran under QEMU's software emulation, on busy cores, with receivers that waited five times as long. Its ToRs cannot carry 100 Mbit/s there, so the runs show losses and no speed.
+
+| Datagrams lost on Linux 6.1 | Before, one run | Now, each run |
+|---|---|---|
+| 6 kills at 2 Mbit/s, of 3,000 | 2,892 | 0 |
+| 30 kills, of 120,000 | 75,043 | 0, 0 |
+| A pause, of 25,000 | 17,076 | 4,936 (counted), 0 |
+| Three senders to one host, of 60,000 | 29,580 | 0, 0 |
+| The launcher and a ToR, of 15,000 | 1,292 | 0, 0 |
+| 60 KB datagrams at 10 Gbit/s, of 9,600 | 9,600 | 9,220 (counted) |
+| 30 kills at 10 Gbit/s, of 2 million | Not run | Nearly all: the rings overflowed, and the receivers gave up |
+
+At 10 Gbit/s, even a throttled queue is faster than an emulated ToR.
 
 ## Limits
 - **A bridge that stops forwarding within a write.** The write succeeds, the bridge counts no discard, and Linux has no write that depends on the state. So the ToR cannot know whether the frames arrived: repeating them could deliver
