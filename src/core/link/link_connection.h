@@ -39,6 +39,8 @@ class LinkConnection {
   [[nodiscard]] size_t header_size() const { return outgoing_protector_.header_size(); }
   [[nodiscard]] size_t max_payload_size() const { return size_discovery_.size() - header_size(); }
 
+  void RequireCheckedSize(bool is_required) { size_discovery_.RequireCheckedSize(is_required); }
+
   // Returns true if the datagram is the neighbor's and belongs to the current session. The caller
   // then reacts to a change of session_id, and calls ReadRecords while `datagram` is still valid.
   bool OpenDatagram(Bytes datagram);

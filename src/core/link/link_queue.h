@@ -7,6 +7,9 @@
 
 namespace suvi {
 
+// A flag of data records: an earlier copy may have been lost for the size of its datagram.
+inline constexpr uint8_t kRetransmissionFlag = 0x10;
+
 // The records that wait for one link. Acknowledgments go first. A request for one waits among the
 // data, so that its answer shows what became of the copies that were sent before it.
 //
@@ -26,6 +29,7 @@ class LinkQueue {
   [[nodiscard]] size_t packet_count() const { return data_.size() + acks_.size(); }
   [[nodiscard]] size_t data_count() const { return data_count_; }
   [[nodiscard]] bool has_acks() const { return !acks_.empty(); }
+  [[nodiscard]] bool has_retransmissions() const { return retransmission_count_ > 0; }
   // Among the data records that begin within the first `budget` bytes.
   [[nodiscard]] size_t GetLargestRecordSize(double budget) const {
     size_t size = 0;
@@ -49,6 +53,7 @@ class LinkQueue {
       Discard(Pop(data_));
     }
     ++count;
+    if (IsRetransmission(*packet)) ++retransmission_count_;
     packet->queue_time = queue_time;
     byte_count_ += packet->output_size;
     if (IsTransitData(*packet)) transit_byte_count_ += packet->output_size;
@@ -162,6 +167,10 @@ class LinkQueue {
     return GetRecordType(packet.output()) == RecordType::kData;
   }
 
+  static bool IsRetransmission(const Packet& packet) {
+    return IsData(packet) && (packet.output()[0] & kRetransmissionFlag) != 0;
+  }
+
   [[nodiscard]] bool IsTransitData(const Packet& packet) const {
     return is_tor_ && IsData(packet) && RoutedRecord(packet.output()).visited_count() > 1;
   }
@@ -224,6 +233,7 @@ class LinkQueue {
     byte_count_ -= packet->output_size;
     if (IsTransitData(*packet)) transit_byte_count_ -= packet->output_size;
     --GetCount(*packet);
+    if (IsRetransmission(*packet)) --retransmission_count_;
     return packet;
   }
 
@@ -241,6 +251,7 @@ class LinkQueue {
   // Data records, and acknowledgments with requests.
   size_t data_count_ = 0;
   size_t control_count_ = 0;
+  size_t retransmission_count_ = 0;
   // Since the latest record was written.
   bool has_overflowed_ = false;
   // kNever unless the latest record waited longer than queue_timeout.

@@ -40,8 +40,11 @@ class SizeDiscovery {
   // probed, which on a slow switch takes longer than a retransmission.
   [[nodiscard]] size_t size() const {
     const bool is_suspect = checked_size_ < probe_size_ && probe_size_ <= size_;
-    return is_suspect ? std::max(checked_size_, kMinSize) : size_;
+    return is_suspect || requires_checked_size_ ? std::min(size_, std::max(checked_size_, kMinSize))
+                                                : size_;
   }
+  // While set, size() is one that has passed.
+  void RequireCheckedSize(bool is_required) { requires_checked_size_ = is_required; }
   [[nodiscard]] bool is_probing() const { return probe_size_ != 0; }
   [[nodiscard]] bool is_blocked() const { return is_blocked_; }
 
@@ -66,6 +69,7 @@ class SizeDiscovery {
   int period_count_ = 0;
   bool is_awaiting_reply_ = false;
   bool is_blocked_ = false;
+  bool requires_checked_size_ = false;
   // The largest that a check or a probe has confirmed.
   size_t checked_size_ = 0;
   // The size under test, or zero, and its consecutive losses.

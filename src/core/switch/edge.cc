@@ -76,6 +76,7 @@ void Edge::SendData(Packet* packet, PathTiming timing, bool is_retransmission) {
       !is_retransmission && (packet->queue_time == context_.now || were_uplinks_full_);
   packet->ready_time = std::max(
       packet->ready_time, has_waited_only_for_batch ? context_.previous_batch_time : context_.now);
+  if (is_retransmission) packet->output()[0] |= kRetransmissionFlag;
   if (PrepareRecord(packet)) forwarder_.OriginateData(packet, timing, is_retransmission);
 }
 
