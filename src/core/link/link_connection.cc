@@ -169,18 +169,23 @@ void LinkConnection::ReportUnderlayMtu() {
   context_.RecordEvent(EventKind::kLinkMtu, port_ + (mtu << 8));
 }
 
+bool LinkConnection::MayHaveSizeLimit() const {
+  // Within one machine, only the kernel's refusal can stop a datagram that is too large.
+  return outgoing_protector_.protection() != Protection::kToken ||
+         context_.counters.ignored_datagrams[IgnoreReason::kSendRefused].Get() > 0;
+}
+
+void LinkConnection::SuspectRecordSize(size_t size) {
+  if (MayHaveSizeLimit()) size_discovery_.SuspectSize(header_size() + size);
+}
+
 size_t LinkConnection::SendControlDatagrams(bool is_period_start) {
   size_t byte_count = 0;
   if (const std::optional<HelloNonces> nonces = session_.PollHello(is_period_start)) {
     std::vector<uint8_t> hello = BuildHello(*nonces);
     byte_count += SendDatagram(hello);
   }
-  // Within one machine, only the kernel's refusal can stop a datagram that is too large.
-  const bool may_query =
-      is_period_start &&
-      (outgoing_protector_.protection() != Protection::kToken ||
-       context_.counters.ignored_datagrams[IgnoreReason::kSendRefused].Get() > 0);
-  if (session_id_ != 0) byte_count += SendSizeMessages(may_query);
+  if (session_id_ != 0) byte_count += SendSizeMessages(is_period_start && MayHaveSizeLimit());
   return byte_count;
 }
 

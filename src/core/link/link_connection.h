@@ -39,7 +39,8 @@ class LinkConnection {
   [[nodiscard]] size_t header_size() const { return outgoing_protector_.header_size(); }
   [[nodiscard]] size_t max_payload_size() const { return size_discovery_.size() - header_size(); }
 
-  void RequireCheckedSize(bool is_required) { size_discovery_.RequireCheckedSize(is_required); }
+  // See SizeDiscovery::SuspectSize.
+  void SuspectRecordSize(size_t size);
 
   // Returns true if the datagram is the neighbor's and belongs to the current session. The caller
   // then reacts to a change of session_id, and calls ReadRecords while `datagram` is still valid.
@@ -92,6 +93,7 @@ class LinkConnection {
   void HandleSizeMessage(Bytes payload);
   void ReportUnderlayMtu();
   [[nodiscard]] std::vector<uint8_t> BuildHello(const HelloNonces& nonces) const;
+  [[nodiscard]] bool MayHaveSizeLimit() const;
   // These return the number of bytes sent.
   size_t SendSizeMessages(bool may_query);
   size_t SendSizeMessage(const SizeMessage& message, size_t min_size);

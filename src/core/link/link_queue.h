@@ -7,9 +7,6 @@
 
 namespace suvi {
 
-// A flag of data records: an earlier copy may have been lost for the size of its datagram.
-inline constexpr uint8_t kRetransmissionFlag = 0x10;
-
 // The records that wait for one link. Acknowledgments go first. A request for one waits among the
 // data, so that its answer shows what became of the copies that were sent before it.
 //
@@ -29,7 +26,12 @@ class LinkQueue {
   [[nodiscard]] size_t packet_count() const { return data_.size() + acks_.size(); }
   [[nodiscard]] size_t data_count() const { return data_count_; }
   [[nodiscard]] bool has_acks() const { return !acks_.empty(); }
-  [[nodiscard]] bool has_retransmissions() const { return retransmission_count_ > 0; }
+  // The size of the next data record if that is a retransmission, and otherwise zero.
+  [[nodiscard]] size_t GetNextRetransmissionSize() const {
+    const bool is_retransmission =
+        !data_.empty() && (data_.front()->output()[0] & kRetransmissionFlag) != 0;
+    return is_retransmission ? data_.front()->output_size : 0;
+  }
   // Among the data records that begin within the first `budget` bytes.
   [[nodiscard]] size_t GetLargestRecordSize(double budget) const {
     size_t size = 0;
@@ -53,7 +55,6 @@ class LinkQueue {
       Discard(Pop(data_));
     }
     ++count;
-    if (IsRetransmission(*packet)) ++retransmission_count_;
     packet->queue_time = queue_time;
     byte_count_ += packet->output_size;
     if (IsTransitData(*packet)) transit_byte_count_ += packet->output_size;
@@ -167,10 +168,6 @@ class LinkQueue {
     return GetRecordType(packet.output()) == RecordType::kData;
   }
 
-  static bool IsRetransmission(const Packet& packet) {
-    return IsData(packet) && (packet.output()[0] & kRetransmissionFlag) != 0;
-  }
-
   [[nodiscard]] bool IsTransitData(const Packet& packet) const {
     return is_tor_ && IsData(packet) && RoutedRecord(packet.output()).visited_count() > 1;
   }
@@ -233,7 +230,6 @@ class LinkQueue {
     byte_count_ -= packet->output_size;
     if (IsTransitData(*packet)) transit_byte_count_ -= packet->output_size;
     --GetCount(*packet);
-    if (IsRetransmission(*packet)) --retransmission_count_;
     return packet;
   }
 
@@ -251,7 +247,6 @@ class LinkQueue {
   // Data records, and acknowledgments with requests.
   size_t data_count_ = 0;
   size_t control_count_ = 0;
-  size_t retransmission_count_ = 0;
   // Since the latest record was written.
   bool has_overflowed_ = false;
   // kNever unless the latest record waited longer than queue_timeout.

@@ -18,6 +18,11 @@ void SizeDiscovery::HandleSessionStart() {
   loss_count_ = 0;
 }
 
+void SizeDiscovery::SuspectSize(size_t size) {
+  size = std::min(size, size_);
+  if (!is_probing() && size > std::max(checked_size_, kMinSize)) probe_size_ = size;
+}
+
 std::optional<SizeDiscovery::Query> SizeDiscovery::PollQuery() {
   if (!is_probing() && size_ < max_size_ && --periods_until_raise_ <= 0) {
     search_end_ = max_size_ + 1;

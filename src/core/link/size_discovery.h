@@ -14,7 +14,7 @@ namespace suvi {
 // or unreachable neighbor proves nothing, and there is no probe timer.
 //
 // Unlike the RFC, a link starts at the configured size and checks it with its own traffic. Padded
-// probes are sent only after a check has failed, because one takes many periods' probe budget.
+// probes are sent only after a loss, because one takes many periods' probe budget.
 class SizeDiscovery {
  public:
   // The UDP payload of a 576-byte IP packet. A link that cannot carry it is blocked.
@@ -40,11 +40,8 @@ class SizeDiscovery {
   // probed, which on a slow switch takes longer than a retransmission.
   [[nodiscard]] size_t size() const {
     const bool is_suspect = checked_size_ < probe_size_ && probe_size_ <= size_;
-    return is_suspect || requires_checked_size_ ? std::min(size_, std::max(checked_size_, kMinSize))
-                                                : size_;
+    return is_suspect ? std::max(checked_size_, kMinSize) : size_;
   }
-  // While set, size() is one that has passed.
-  void RequireCheckedSize(bool is_required) { requires_checked_size_ = is_required; }
   [[nodiscard]] bool is_probing() const { return probe_size_ != 0; }
   [[nodiscard]] bool is_blocked() const { return is_blocked_; }
 
@@ -54,6 +51,9 @@ class SizeDiscovery {
   void RecordSentSize(size_t size) {
     if (size > largest_sent_size_) largest_sent_size_ = size;
   }
+  // A datagram of `size` may have been lost on another link. Unless that size has passed here, it
+  // is probed before traffic uses it.
+  void SuspectSize(size_t size);
   // Call once a probe period, within a session.
   std::optional<Query> PollQuery();
   void HandleReply(size_t queried_size, size_t received_size);
@@ -69,7 +69,6 @@ class SizeDiscovery {
   int period_count_ = 0;
   bool is_awaiting_reply_ = false;
   bool is_blocked_ = false;
-  bool requires_checked_size_ = false;
   // The largest that a check or a probe has confirmed.
   size_t checked_size_ = 0;
   // The size under test, or zero, and its consecutive losses.

@@ -14,6 +14,9 @@ namespace suvi {
 
 inline constexpr size_t kMaxDataHeaderSize = kRoutedHeaderSize + 20 + 9 + 2 * 3 + 4;
 
+// A flag of data records: the ingress ToR has sent an earlier copy.
+inline constexpr uint8_t kRetransmissionFlag = 0x10;
+
 // A channel's unresolved sequences span at most this many values, so a distance takes 3 bytes. A
 // fabric uses as much of it as its paths need; see SwitchLimits::sequence_window.
 inline constexpr uint64_t kSequenceWindow = 1 << 18;

@@ -101,6 +101,23 @@ TEST_F(SizeDiscoveryTest, LostSizeThatNeverPassedIsNotUsedWhileItIsProbed) {
   }
 }
 
+TEST(SuspectSizeTest, IsUsedOnlyAfterItsProbeAndIsProbedOnce) {
+  SizeDiscovery discovery(9000);
+  discovery.SuspectSize(SizeDiscovery::kMinSize);
+  EXPECT_FALSE(discovery.is_probing());
+
+  discovery.SuspectSize(1500);
+  EXPECT_EQ(discovery.size(), SizeDiscovery::kMinSize);
+  const SizeDiscovery::Query query = discovery.PollQuery().value_or(SizeDiscovery::Query{});
+  EXPECT_EQ(query.size, 1500);
+  EXPECT_TRUE(query.needs_probe);
+  discovery.HandleReply(1500, 1500);
+  EXPECT_EQ(discovery.size(), 9000);
+
+  discovery.SuspectSize(1500);
+  EXPECT_FALSE(discovery.is_probing());
+}
+
 TEST_F(SizeDiscoveryTest, LimitThatFallsDuringASearchBehindALongQueueIsFoundInTwoRoundTrips) {
   // This is 5 s with 50 ms probes.
   constexpr int kQueuePeriods = 100;

@@ -15,6 +15,10 @@ bool HasSlowChecksViolation(uint64_t seed) {
   return RunScenario(GenerateScenario(seed, ScenarioVariant::kSlowChecks)).violation.has_value();
 }
 
+bool HasStaleStateViolation(uint64_t seed) {
+  return RunScenario(GenerateScenario(seed, ScenarioVariant::kStaleState)).violation.has_value();
+}
+
 // A slow switch's link returns after its turn to send, and is silent again by the next one.
 TEST(CampaignSeedTest, DataLeavesInTheBatchInWhichItsLinkReturns) {
   EXPECT_FALSE(HasSlowChecksViolation(6'200'003'269));
@@ -33,19 +37,25 @@ TEST(CampaignSeedTest, JumboFrameLeavesInTheNextRunOfASlowTor) {
   }
 }
 
+// Each of 12 to 15 links has a size limit that it does not know yet.
+TEST(CampaignSeedTest, RetransmissionPassesLinksWithUnknownSizeLimits) {
+  EXPECT_FALSE(HasViolation(3'000'512'808));
+  EXPECT_FALSE(HasViolation(4'000'393'388));
+  EXPECT_FALSE(HasSlowChecksViolation(9'601'009'915));
+  EXPECT_FALSE(HasStaleStateViolation(704'330));
+}
+
 // A small change of the core can make any one seed pass, so the issue is open until all do.
 TEST(KnownIssueTest, ListedCampaignSeedsMeetTheirDeadlines) {
-  const std::vector<uint64_t> slow_checks_seeds = {10'893,        1'200'099'173, 2'020'089'313,
-                                                   6'300'000'753, 9'501'028'815, 9'601'009'915};
-  const std::vector<uint64_t> default_seeds = {2'000'067'025, 3'000'512'808, 4'000'393'388};
+  const std::vector<uint64_t> slow_checks_seeds = {10'893, 1'200'099'173, 2'020'089'313,
+                                                   6'300'000'753, 9'501'028'815};
   const bool has_violation = std::ranges::any_of(slow_checks_seeds, HasSlowChecksViolation) ||
-                             std::ranges::any_of(default_seeds, HasViolation);
+                             HasViolation(2'000'067'025) || HasStaleStateViolation(7'000'408);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
 }
 
 TEST(CampaignSeedTest, PacketForAPausedRackIsNotCountedUnderAnEarlierReason) {
-  EXPECT_FALSE(
-      RunScenario(GenerateScenario(8'202'014'205, ScenarioVariant::kStaleState)).violation);
+  EXPECT_FALSE(HasStaleStateViolation(8'202'014'205));
 }
 
 // Host 0 is absent twice, and its connection in between lies within one stall of its ToR.
