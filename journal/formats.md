@@ -22,7 +22,7 @@ Reserved, and not yet built:
 
 | Need | Where it goes |
 |---|---|
-| Four traffic classes | Two bits of each routed record, of the channel key, and of the custody record |
+| Four traffic classes | Two bits of each routed record, of the channel key, and of the custody record. An acknowledgment's flag byte is full, and a data record's has one free bit, so the class needs a byte of its own in the routed header |
 | Runs of packets | A packet count in the data record; one sequence and one custody record for a run |
 | Descriptors | The routed header and the data header move in front of all payloads of a datagram, unchanged in content |
 | 254 links for each switch | A port index stays one byte. The map's body gets a varint size, and port sets lose their raw 64-bit form |
