@@ -60,6 +60,8 @@ On real processes, with 208 switches (6 reference pods) on 4 cores of a busy vir
 |---|---|
 | Uniform load of 0.5, over three times the capacity | No link down, with `SCHED_FIFO`, with only the short time slice, and with neither. The threads take 10 to 13% of the switches' CPU time |
 | Load 0.35, with a kill, a pause, a cut and two one-way cuts | `failover` passes, with 5 of 5 faults judged, within 8.2 P. Only the 36 failed link ends go down |
+| The same as an unprivileged user | `failover` passes, with 5 of 5 judged, within 8.1 P. Three healthy link ends go down too |
+| Load 0.15, at the capacity, twice alternately with 0.4.0 | 235 and 226 MB/s without a link failure, against 192 with 9,481 failures and 287 with 104. The threads take 10 and 12%, so they lower the peak |
 | The main thread is stopped | Its links are down after 3 to 6 P, and after 4 to 8 P under overload |
 | The main thread spins | 4 to 9 P, and 15 to 22 P under overload |
 | 160 switches with P = 10 ms, whose probes alone fill the cores | 3 link failures instead of 318, but the threads take a third of the CPU time |
