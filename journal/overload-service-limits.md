@@ -98,6 +98,21 @@ Three runs each, alternately with 0.4.0, on 32 cores.
 | Resent | 80 to 104% of the delivered packets | 0.05 to 0.09% of the bytes |
 | Verdicts | None; about 500,000 link failures | All five pass; `failover` takes at most 5.7 P |
 
+`bench/overload_curve.py --duration 7 --timeout-factor 2`, with `--capacity` 0.13 for `runner` and 0.14 for `outside`: the whole reference fabric. The hypervisor withheld at most 6 s, but 88 s in each row's third run of this version.
+
+| Offered, MB/s | Goodput, MB/s | Resent, % | Healthy link ends down | Peak memory, GB |
+|---|---|---|---|---|
+| `suvi run`, 1,498 | 1,340, 1,350, 1,320 | 0.00 | 0 | 9.0 |
+| 2,246 | 1,477, 1,335, 1,364 | 0.06, 0.17, 0.33 | 1, 0, 1 | 12.1 |
+| 5,990 | 1,501, 1,456, 1,299 | 0.57, **1.22, 1.20** | 0, 0, **63** | 12.9 |
+| The same under 0.4.0 | 96\*, 167\*, 157\* | 23 to 24 | About 95,000 | 21.5 |
+| Outside client, 1,613 | 1,422, 1,346, 950 | 0.00, 0.00, 0.20 | 0, 1, 0 | 13.3 |
+| 2,419 | 1,431, 1,354, 1,243 | 0.16, 0.23, 0.20 | 1, 0, 15 | 13.9 |
+| 6,451 | 1,371, 1,387, 1,307 | 0.17, 0.13, 0.33 | 0, 1, 1 | 14.1 |
+| The same under 0.4.0 | 267\*, 320\*, 385\* | 47 to 59 | 73,000 to 91,000 | 45.9 |
+
+Beyond the peak, goodput kept 95 to 100% of the best. Two runs resent over 1%, which was not traced; no socket overflowed. A lead that follows the round trip's spread is the next thing to try.
+
 `bench/overload_curve.py --duration 10 --timeout-factor 2`, four fabrics side by side on 8 cores each. The neighbors' phases move a figure by up to a half. The hypervisor withheld at most 6 s.
 
 | Offered, MB/s | Goodput, MB/s | Resent, % | Healthy link ends down | Peak memory, GB |
@@ -111,7 +126,7 @@ Three runs each, alternately with 0.4.0, on 32 cores.
 | 1,296 | 402, 391, 378 | Up to 0.02 | 0 | 4.2 |
 | 1,728, beside busy loops | 589, 541, 577 | Up to 0.11 | 0 | 4.8 |
 
-So `suvi run` kept 78, 91 and 97% of its best, and links still went down.
+So `suvi run` kept 78, 91 and 97% of its best. Its links went down because the heartbeat thread ran out of CPU credit, which was fixed before the runs on 32 cores; this table was not measured again. 0.4.0 has no figures for the outside client here.
 
 | Busy loops for 10 s | Delay normal after, s | The backlog needs, s |
 |---|---|---|
@@ -119,3 +134,5 @@ So `suvi run` kept 78, 91 and 97% of its best, and links still went down.
 | On one core | 6.0, 7.6, 6.2 | 2.4 |
 
 The second row misses twice the needed time. That time assumes the spare capacity of all cores, but switches are pinned: the starved core's ToRs have nearly 10 s of backlog, and only that core's spare half for it.
+
+**A healthy fabric,** simulated, before and after this entry's changes: 28,521 and 28,656 instructions for each packet (+0.5%). The longest flows of all-reduce, all-to-all, permutation, incast and storage workloads on `small`, with three seeds each, changed by at most 0.4%. Real CPU time was not compared.
