@@ -86,7 +86,8 @@ bool FallbackMonitor::HandleSample(SwitchId sender, const HeaderSample& sample) 
             ? time
             : std::min(sample.time, progress.first_balanced_time) - fabric_.start_time;
     // Without a balanced sample, only the counter separates the choice from the wait in the queue.
-    if (progress.restart_hash_count == GetRestartHashCount(*fabric_.states[sender])) {
+    if (!progress.balanced_ports[sample.port] &&
+        progress.restart_hash_count == GetRestartHashCount(*fabric_.states[sender])) {
       // A poll takes its time before it reads the counter, and can stall in between.
       const Duration restart_time = progress.restart_begin - fabric_.start_time;
       choice_time = std::min(choice_time, std::max(progress.restart_hash_count_time, restart_time));

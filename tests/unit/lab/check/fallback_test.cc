@@ -82,6 +82,20 @@ TEST_F(FallbackTest, CounterDatesQueuedPacketsWithoutABalancedSample) {
   EXPECT_THAT(Judge(), Passes());
 }
 
+TEST_F(FallbackTest, CounterHidesNoLateHashedPacketBehindABalancedOne) {
+  Counter& count = run.GetCounters("tor-0-0").hashed_packets[FallbackReason::kRestart];
+  Restart();
+  run.Advance(11, [&] { SendHashed(FallbackReason::kRestart); });
+  run.GetCounters("tor-0-0").events.Append({run.now(), {}, 0, EventKind::kFallbackEnded});
+  run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0");
+  const uint64_t final_count = count.Get();
+  run.Advance(50, [&] {
+    SendHashed(FallbackReason::kRestart);
+    count.Set(final_count);
+  });
+  EXPECT_THAT(Judge(), FailsWith("still hashed 60.0 periods"));
+}
+
 TEST_F(FallbackTest, FailsOnBalancingBeforeFallbackEnds) {
   Restart();
   run.Advance(2, [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
