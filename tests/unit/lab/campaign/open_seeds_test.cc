@@ -54,6 +54,12 @@ TEST(KnownIssueTest, ListedCampaignSeedsMeetTheirDeadlines) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
 }
 
+// See journal/bugs/reports-enter-a-dead-end.md.
+TEST(KnownIssueTest, ReportsPassSlowSwitchesWithFixedPhases) {
+  const bool has_violation = HasSlowChecksViolation(7'005'545);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
+}
+
 TEST(CampaignSeedTest, PacketForAPausedRackIsNotCountedUnderAnEarlierReason) {
   EXPECT_FALSE(HasStaleStateViolation(8'202'014'205));
 }
