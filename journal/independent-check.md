@@ -3,6 +3,59 @@
 The simulator's hosts and network are ideal in ways that Linux is not, and `suvi run` shares assumptions with the switch. So
 `tests/independent/` is written from the manual alone. This file has what it found, and its earlier results.
 
+## Port holders, pausable TAP ports and heartbeats: `4e8e7e5d` to `be468116`
+
+A check written from the manual alone, by a model that wrote none of this code. It ran on 4 cores of a machine with a load average of 75 to 160, on Linux 7.3.
+Its scripts are not in the repository. Most runs have 12 switches, 8 stream hosts and 8 namespaces, on one machine or on four (namespaces on a bridge, with a key).
+The namespaces send TCP, and UDP of up to 20,000 bytes from blocking, non-blocking, short-lived and GSO sockets. The hosts record each packet and verify each byte.
+
+The random faults may lose nothing:
+
+- Kills and pauses of switches, of one or both holders, of the launcher and the supervisor; kills during `restart`; wipes of transit switches; cuts.
+- `restart`, `drain`, and `apply` of rates, spines and links, also interrupted, and in any order of machines.
+- Machines that are frozen, partitioned, throttled or without a carrier for a few seconds, and machines of spines that return empty.
+
+| Commit | Runs | Faults and commands | Packets | Lost, reordered, duplicated or changed |
+|---|---|---|---|---|
+| `4e8e7e5d` | 15 | 160 | 12,993,983 | 0 |
+| `8bd68f69` | 3 | 17 | 827,039 | 0 |
+| `80132ff8` | 3 | 51 | 1,120,782 | 0 |
+| `1bbde365` | 5 | 58 | 5,230,485 | 0 |
+| `afbdc288` | 5 | 62 | 5,011,437 | 0 |
+| `be468116` | 3 | 25 | 3,373,783 | 0 |
+
+In each run, `accepted`, `confirmed` and `delivered` are equal, no receiver's TCP saw a segment out of order, no connection closed, and no process or namespace remained.
+In runs without TCP, `delivered` also equals the hosts' own count. The check can fail: with TAP hosts that overload the cores, 0.4.0 loses 1,048,819 of 2,891,967 datagrams, and `1bbde365` none of 1,701,220.
+
+| Further check | Commit | Result |
+|---|---|---|
+| 24 stream hosts on 7 machines that crash, pause, and are partitioned | `be468116` | 441,412 packets, 24 faults, no loss |
+| The same with long partitions, and machines of ToRs that return empty | `be468116` | 429,068 packets, 18 faults. All 12,806 losses are within the exceptions |
+| Nine wipes of ToRs with TAP hosts | `afbdc288` | Sent is `accepted` + `input_lost`, and received is `delivered`, exactly |
+| A prefix moves away from a disconnected host, between kills | `afbdc288` | 8 moves, 45,335 packets, no loss or reordering |
+| `suvi run` with three unscheduled faults | `8bd68f69`, `afbdc288` | 49 runs, no verdict fails |
+| `suvi simulate` with random faults, from 1 Mbit/s to 100 Gbit/s (simulated) | `80132ff8` | 532 runs, no verdict fails |
+| Ten scenarios of `tests/independent`, among them failover, fallback and balance | `afbdc288` | All pass |
+| Results, options and JSON fields of 0.4.0 | `4e8e7e5d` | The same verdicts and figures; no option or field is gone. Links between the two releases stay down |
+
+Not exercised: separate machines, traffic on `reference`, older kernels, user namespaces, cgroup limits, QEMU, and delay or reordering in the underlay.
+
+| Finding | 0.4.0 | Outcome |
+|---|---|---|
+| With all switches dead, `up` replaced the fabric and deleted 50 frames that hosts had written to the holders' ports | A stream client's write fails | Fixed in `0365ecb1`: `up` refuses |
+| Beside a running fabric of 0.4.0, `down` stopped nothing and succeeded | | Fixed in `8bd68f69` |
+| A `taps` device that an earlier fabric had left made every later `up` fail | Starts | Fixed in `a78d7ddc` |
+| With about 450 new connections a second, 2 of 185 kills lost 3 frames each, in no counter | Not measured | The stated exception for a connection that is being accepted explains that rate; the instant of the kills was not observed |
+| A host sets its device down and up beside a dead ToR, and its UDP is reordered | The same | The device loses its permanent neighbor entry, and Linux reorders while ARP resolves. With the entry restored by hand, nothing is reordered |
+| `down` with 129 namespaces took 20 s | 8 s | One run of each, side by side; not investigated |
+
+Two results came from the check itself:
+
+- One run on `afbdc288` had 703 losses without an exception, all from or to a machine that was being destroyed. The check dated the fault before its `ip link` command, and allowed 0.5 s.
+  Under the same load that command took 0.74 s. With the time of the command's return, that seed and another pass.
+- Stream hosts saw delays of up to 39 s at 30% load, while the namespaces saw 2 s. The likely cause is the check's client, one thread that starved and so read slowly: in three runs beside busy loops,
+  the delay and the ports' `blocked_writes` followed its stalls.
+
 ## ToR crashes with stored state
 
 | The documents promise | Checked by |
