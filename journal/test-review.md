@@ -154,7 +154,7 @@ This covers the changes since release 0.4.0. All decisions are model-labelled. A
 | The tests of the shaper, of partly written frames and of capped stamps are replaced | As strict: each property that users see has a successor | |
 | The wait for a last fragment was deleted with its tests, and then returned without them | **Weaker**: nothing checked its timeout, its end at the flow's next packet, or its limits | `IncompleteDatagramWaitsForItsTimeoutOrItsFlowsNextPacket` and `WaitingDatagramsDisplaceNoFrame`, on a pausable queue |
 | On a slow link, a first fragment without its last now arrives after another flow's packet | **Weaker** for that fragment's delay, by at most 500 ms. A waiting frame can no longer expire | The manual states the wait |
-| `fallback` dates hashed packets by the last rise of the switch's own counter | **Weaker**: a switch's opinion of itself should only corroborate, and it even overruled a hashed packet behind a balanced one | That case fails again (`CounterHidesNoLateHashedPacketBehindABalancedOne`). Without a balanced sample on that link, the counter can still give `pass`, where `not_exercised` would be right |
+| `fallback` dates hashed packets by the last rise of the switch's own counter | **Weaker**: a switch's opinion of itself should only corroborate, and it even overruled a hashed packet behind a balanced one | That case fails again (`CounterHidesNoLateHashedPacketBehindABalancedOne`). Without a balanced sample on that link, the verdict is now `not_exercised` |
 | `order` and `accounting` are `not_exercised` if frames from before the run can explain their failure | **Weaker** only beside a ToR that was stopped at the start, and never a `pass` | |
 | Seed 7000408 of `stale-state` joins the expected failures | **Weaker**: 0.4.0 passes it. Three listed seeds are fixed | [Open](bugs/late-campaign-seeds.md) |
 | `LateRackTest` has 128 channels instead of 200 | Right: a rack has at most 128 hosts | |

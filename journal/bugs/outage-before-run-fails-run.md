@@ -13,4 +13,4 @@
   An exact count needs each port to record the accepted packets at which a client's frames begin; that was not built. The tests are `EarlierFramesBesideUnreadOnesAreUndecided` and `test_frames_of_an_earlier_run_break_no_promise_beside_unread_ones`.
 - **A second fault that this showed:** a `resume` between the first reading and the start was sorted before the pause, so the ToR counted as paused throughout, and could leave any number of frames unread. `PauseThatEndedBeforeTheStart` now depends on the order.
 - **A third:** behind an earlier run's backlog on 300 kbit/s links, hashed packets left their queue 62 periods after a restart, no balanced one was sampled, and `fallback` failed. The last rise of the switch's count of hashed packets
-  now bounds the time of the choice. The test is `CounterDatesQueuedPacketsWithoutABalancedSample`.
+  now bounds the time of the choice. The test is `CounterAloneLeavesQueuedPacketsUndecided`.

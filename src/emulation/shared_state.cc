@@ -10,7 +10,9 @@ namespace suvi {
 namespace {
 
 constexpr uint64_t kLayoutVersion = 0x08'69'76'75'73;  // "suvi", then 8.
-constexpr const char* kLayoutError = "the switch's state file has another layout version or size";
+constexpr const char* kLayoutError =
+    "the switch's state file has another layout version or size; stop a fabric of another "
+    "release with `suvi down`";
 
 // Whether the low byte of the event's subject is a PortIndex.
 bool HasPortSubject(EventKind kind) {

@@ -85,7 +85,7 @@ void HostPort::RecordProgress() {
   egress_.RecordHostRead(index_);
 }
 
-// A TAP host cannot be paused, so it would lose what the ToR does not take.
+// A TAP port has traffic that cannot be paused, and would lose what the ToR does not take.
 void HostPort::SetCoalescing(bool is_coalescing) {
   is_coalescing_ = is_coalescing;
   ingress_.SetPausable(index_, !is_coalescing);

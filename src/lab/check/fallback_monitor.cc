@@ -34,6 +34,14 @@ uint64_t GetRestartHashCount(const SharedState& state) {
   return state.counters().hashed_packets[FallbackReason::kRestart].Get();
 }
 
+// Keeps the latest time of each bin.
+void RecordTime(std::vector<Duration>& times, Duration time, Duration bin_width) {
+  if (!times.empty() && times.back() / bin_width == time / bin_width && times.back() <= time) {
+    times.pop_back();
+  }
+  times.push_back(time);
+}
+
 }  // namespace
 
 FallbackMonitor::FallbackMonitor(const WatchedFabric& fabric)
@@ -85,6 +93,7 @@ bool FallbackMonitor::HandleSample(SwitchId sender, const HeaderSample& sample) 
         progress.balanced_ports[sample.port]
             ? time
             : std::min(sample.time, progress.first_balanced_time) - fabric_.start_time;
+    RecordTime(progress.possible_hash_times, choice_time, bin_width);
     // Without a balanced sample, only the counter separates the choice from the wait in the queue.
     if (!progress.balanced_ports[sample.port] &&
         progress.restart_hash_count == GetRestartHashCount(*fabric_.states[sender])) {
@@ -92,12 +101,7 @@ bool FallbackMonitor::HandleSample(SwitchId sender, const HeaderSample& sample) 
       const Duration restart_time = progress.restart_begin - fabric_.start_time;
       choice_time = std::min(choice_time, std::max(progress.restart_hash_count_time, restart_time));
     }
-    std::vector<Duration>& times = progress.restart_hash_times;
-    if (!times.empty() && times.back() / bin_width == choice_time / bin_width &&
-        times.back() <= choice_time) {
-      times.pop_back();
-    }
-    times.push_back(choice_time);
+    RecordTime(progress.restart_hash_times, choice_time, bin_width);
   }
   return true;
 }
@@ -159,12 +163,18 @@ void FallbackMonitor::Finish(FabricEvidence& evidence) {
   const Duration period = fabric_.probe_period();
   const std::vector<FaultRecord> faults = ListEffectiveFaults(fabric_.topology, evidence.faults);
   for (const SwitchId id : fabric_.switches) {
-    Duration longest{};
-    for (const Duration time : switches_[id].restart_hash_times) {
-      longest =
-          std::max(longest, time - FindLastStart(faults, evidence.unplanned_pauses, id, time));
-    }
-    evidence.longest_restart_fallback = std::max(evidence.longest_restart_fallback, longest);
+    const auto find_longest = [&](const std::vector<Duration>& times) {
+      Duration result{};
+      for (const Duration time : times) {
+        result =
+            std::max(result, time - FindLastStart(faults, evidence.unplanned_pauses, id, time));
+      }
+      return result;
+    };
+    // The switch's own counter can prevent a failure, but only the wires give a pass.
+    const Duration longest = find_longest(switches_[id].restart_hash_times);
+    evidence.longest_restart_fallback = std::max(evidence.longest_restart_fallback,
+                                                 find_longest(switches_[id].possible_hash_times));
     if (longest <= kSettlingPeriods * period) continue;
     violations_.Add([&] {
       return fmt::format("{} still hashed {:.1f} periods after its start; the limit is {}",

@@ -29,6 +29,8 @@ class FallbackMonitor {
     std::bitset<kMaxLinksPerSwitch> balanced_ports;
     // The time of the last packet in each bin that was hashed because of a restart.
     std::vector<Duration> restart_hash_times;
+    // The same by the wires alone.
+    std::vector<Duration> possible_hash_times;
     // The packets hashed for a restart, and the first poll that read this count.
     uint64_t restart_hash_count = 0;
     Duration restart_hash_count_time = Duration::max();

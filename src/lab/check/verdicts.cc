@@ -35,7 +35,8 @@ Verdict JudgeFallback(const Evidence& evidence) {
                          part.peak_flowlet_entries, part.settings.flowlet_table_size);
     });
   }
-  verdict.Decide(has_fallback && fabric.fallback_comparison_count > 0);
+  verdict.Decide(has_fallback && fabric.fallback_comparison_count > 0 &&
+                 fabric.longest_restart_fallback <= kSettlingPeriods * evidence.probe_period());
   verdict.detail =
       has_fallback
           ? fmt::format(

@@ -1,4 +1,5 @@
 // Kills child processes that drive a port, and checks what the next process finds.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
@@ -300,6 +301,18 @@ TEST_F(PortKillTest, UnparsedTapReadIsCountedIfAnotherPortHasReadSince) {
   storage_.commits.BeginRead();
   EXPECT_TRUE(TapInputQueue(kTapLimits, {}, storage_).empty());
   EXPECT_EQ(GetLostCount(), 3);
+}
+
+// A known issue: the recovery takes the frame's size from its IP header.
+TEST_F(PortKillTest, InterruptedTapReadOfATruncatedFrameGainsNoBytes) {
+  Frame frame = BuildFrame({.payload_size = 1000});
+  frame.resize(100);
+  {
+    TapInputQueue queue(kTapLimits, {}, storage_);
+    ReadSegment(queue, frame, {});
+  }
+  const size_t read_size = storage_.RecoverTapCommit().read_size;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(read_size, frame.size()), "read_size");
 }
 
 TEST_F(PortKillTest, DevicesWriteCountDecidesAnInterruptedTapWrite) {

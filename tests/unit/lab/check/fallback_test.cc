@@ -70,7 +70,7 @@ TEST_F(FallbackTest, FailsOnReportedEndWithoutABalancedPacket) {
   EXPECT_THAT(Judge(), FailsWith("still hashed 60.0 periods"));
 }
 
-TEST_F(FallbackTest, CounterDatesQueuedPacketsWithoutABalancedSample) {
+TEST_F(FallbackTest, CounterAloneLeavesQueuedPacketsUndecided) {
   Counter& count = run.GetCounters("tor-0-0").hashed_packets[FallbackReason::kRestart];
   Restart();
   run.Advance(11, [&] { SendHashed(FallbackReason::kRestart); });
@@ -79,7 +79,7 @@ TEST_F(FallbackTest, CounterDatesQueuedPacketsWithoutABalancedSample) {
     SendHashed(FallbackReason::kRestart);
     count.Set(final_count);
   });
-  EXPECT_THAT(Judge(), Passes());
+  EXPECT_THAT(Judge(), IsNotExercised());
 }
 
 TEST_F(FallbackTest, CounterHidesNoLateHashedPacketBehindABalancedOne) {
