@@ -78,3 +78,4 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [simulation-models.md](simulation-models.md) | The network model and the machine model |
 | [simulated-cpu-time.md](simulated-cpu-time.md) | Virtual cores, batch costs and the overload check |
 | [wait-samples.md](wait-samples.md) | Recording where packets wait, and when the page names a fault |
+| [overload-service-limits.md](overload-service-limits.md) | Windows, requests and admission that follow what the fabric serves |

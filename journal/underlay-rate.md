@@ -34,6 +34,17 @@ Simulated: three pods that each offer 122 Mbit/s, with 1 ms probes. Cells are Mb
 Stalls of the network are no queue. The neighbor echoes only the newest probe, so a stall gives one long delay at most, and the limit needs two in a row. With stalls of 3.3, 33 and 126 ms
 (median, p99, maximum), storage traffic and a permutation on `small` gave byte-identical times with and without the limit, at two probe periods.
 
+On real processes, three runs of 10 s alternately with 0.4.0, on 32 quiet cores (the hypervisor withheld 0.1 s). Headers, acknowledgments and probes leave at most about 89% for hosts' IP packets.
+
+| Limit over load; probe period | 0.4.0: % of the limit | Link failures | Now: % | Link failures | Resent, % |
+|---|---|---|---|---|---|
+| 0.5; 10 ms | 65.5, 65.8, 64.1 | 386 to 398 | 81.9, 82.6, 84.0 | 13 to 20 | 1.0 to 2.6 |
+| 0.5; 5 ms | 64.6, 65.1, 65.3 | 459 to 675 | 81.4, 80.4, 82.0 | 101 to 148 | 2.0 to 5.9 |
+| 0.2; 10 ms | 63.7, 63.7, 62.9 | 732 to 808 | 77.5, 73.3, 75.1 | 120 to 163 | 3.0 to 4.6 |
+
+That misses the target of 85%. The network is idle for 6% of the time: a channel's window follows the longest of its links' queues, so one link of a plane runs empty while another has a backlog. The resent
+packets probably waited in one of those queues. Loss timers and queue targets that follow each path's round trip are the next thing to try.
+
 ## Wrong guesses
 
 **That bytes are the only scarce thing.** In `BatchesGrowUntilTheDatagramsFit` a machine is short of datagrams, of which probes take two thirds. Cutting bytes does not help there,
