@@ -1,4 +1,4 @@
-# Open: every report enters a dead end among slow switches
+# Every report entered a dead end among slow switches
 
 - **Found by:** the simulated campaign, `slow-checks` seed 7005545. 0.4.0 fails it too.
 - **Symptom:** One packet stays in custody, unsent, while the switches keep their phases: still after 18,000 P. Nothing is lost. Shown only in simulation, with all 16 switches slow and exact periods.
@@ -6,5 +6,7 @@
   1. `agg-0-0` has no usable direct hop when the report arrives, and plans a detour through other pods.
   2. `agg-1-0` does not follow that plan. The last step of `Forwarder::ChooseHop` drops it, and takes a shortest hop to `spine-0-1`.
   3. That switch's only shortest hop is `agg-0-0`, which the report has visited. The report stays unrouted.
-- **Not tried:** No fix was built. [Data already waits](slow-switches-never-send.md) for a silent hop instead of entering a dead end. A candidate is to keep the plan, and wait, when the map shows that each shortest path from here leads through a visited switch. Another is to let a report wait for its direct hop on some retries, so that fixed phases cannot send all the same way.
-- **Test:** `KnownIssueTest.ReportsPassSlowSwitchesWithFixedPhases`.
+- **Fix:** A report or a request whose plan is longer than the shortest path keeps that plan, and takes its next link as a last resort. Data does not, since it must not take a link that may be cut.
+- **Cost:** If that link is cut and no other detour avoids the visited switches, the record is lost, where a shortest hop might have carried it. It is repeated like any lost report.
+- **Not tried:** Asking the map whether each shortest path leads through a visited switch, which is exact but needs a search for each record. Data can still drop its plan in the same way; no seed has shown a stall of it.
+- **Test:** `CampaignSeedTest.ReportsPassSlowSwitchesWithFixedPhases`.

@@ -55,9 +55,8 @@ TEST(KnownIssueTest, ListedCampaignSeedsMeetTheirDeadlines) {
 }
 
 // See journal/bugs/reports-enter-a-dead-end.md.
-TEST(KnownIssueTest, ReportsPassSlowSwitchesWithFixedPhases) {
-  const bool has_violation = HasSlowChecksViolation(7'005'545);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
+TEST(CampaignSeedTest, ReportsPassSlowSwitchesWithFixedPhases) {
+  EXPECT_FALSE(HasSlowChecksViolation(7'005'545));
 }
 
 TEST(CampaignSeedTest, PacketForAPausedRackIsNotCountedUnderAnEarlierReason) {
