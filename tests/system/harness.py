@@ -12,7 +12,9 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[2]
 SUVI = Path(os.environ.get("SUVI", REPOSITORY / "build/bin/suvi")).resolve()
 FIXTURES = REPOSITORY / "tests/fixtures/0.1.0"
-TIMEOUT_S = 120
+IS_SANITIZED = SUVI.exists() and b"__asan_init" in SUVI.read_bytes()
+# It only ends a command that hangs. Sanitized simulations take about ten times as long.
+TIMEOUT_S = 480 if IS_SANITIZED else 120
 
 DEFAULT_SHAPE = {"pods": 2, "tors_per_pod": 2, "aggs_per_pod": 2, "spines_per_plane": 2,
                  "hosts_per_rack": 2, "link_rate": "10Mbit"}

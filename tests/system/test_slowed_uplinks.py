@@ -25,7 +25,7 @@ def test_balance_holds_on_uplinks_that_are_slowed_tenfold(tmp_path):
             for index in range(12)))
     (tmp_path / "faults.csv").write_text("at_s,action,target,value\n" + "".join(
         f"0.5,set-rate,{link},0.2Mbit\n" for link in SLOWED_LINKS))
-    for seed in range(1, 5):
+    for seed in range(1, 25):  # About a quarter of the seeds fail.
         subprocess.run([SUVI, "simulate", "topology.yaml", "--flows=input.csv",
                         "--faults=faults.csv", f"--output-dir={seed}", f"--seed={seed}"],
                        cwd=tmp_path, capture_output=True, timeout=TIMEOUT_S)
