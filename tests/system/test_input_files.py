@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from harness import REPOSITORY, SUVI, run_suvi
+from harness import IS_SANITIZED, REPOSITORY, run_suvi
 
 FLOWS = "flow_id,start_s,src_host,dst_host,size_bytes\n1,0.5,0,63,1400\n2,0,1,2,600\n"
 FAULTS = "at_s,action,target,value\n0.5,kill,spine-0-0,\n1,set-loss,tor-0-0:agg-0-0,0.25\n"
@@ -93,13 +93,13 @@ def assert_refusal_within_256_mb(topology: str) -> None:
     assert result.returncode == 2 and "expected clos, or switches and links" in result.stderr
 
 
-@pytest.mark.skipif(b"__asan_init" in SUVI.read_bytes(),
+@pytest.mark.skipif(IS_SANITIZED,
                     reason="AddressSanitizer needs an unlimited address space")
 def test_invalid_topology_of_8_mb_is_refused_within_256_mb() -> None:
     assert_refusal_within_256_mb("links:\n" + 2_000_000 * "- a\n")
 
 
-@pytest.mark.skipif(b"__asan_init" in SUVI.read_bytes(),
+@pytest.mark.skipif(IS_SANITIZED,
                     reason="AddressSanitizer needs an unlimited address space")
 def test_invalid_topology_of_8_mb_in_braces_is_refused_within_256_mb() -> None:
     assert_refusal_within_256_mb("{links: [" + 4_000_000 * "a," + "]}")
