@@ -18,12 +18,20 @@ HASHED_QUEUE_PARENTS = [f"1:{index + 1:x}" for index in range(3, 16)]
 def kill_holders(fabric: Fabric) -> None:
     """Beside a dead ToR, that closes its devices: the holders' next processes hold nothing."""
     arguments = ["--holder", fabric.query("status")["directory"]]
+
+    def list_holders() -> list[int]:
+        pids = []
+        for path in Path("/proc").glob("[0-9]*/cmdline"):
+            with contextlib.suppress(OSError, UnicodeDecodeError):
+                if path.read_text().split("\0")[1:3] == arguments:
+                    pids.append(int(path.parent.name))
+        return pids if len(pids) >= 2 else []
+
+    # Those that an earlier call has killed return after a delay.
     processes = []
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
-        with contextlib.suppress(OSError, UnicodeDecodeError):
-            if path.read_text().split("\0")[1:3] == arguments:
-                processes.append(os.pidfd_open(int(path.parent.name)))
-    assert len(processes) >= 2
+    for pid in wait_until(list_holders):
+        with contextlib.suppress(ProcessLookupError):
+            processes.append(os.pidfd_open(pid))
     for process in processes:
         signal.pidfd_send_signal(process, signal.SIGKILL)
     for process in processes:

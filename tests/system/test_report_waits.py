@@ -168,13 +168,25 @@ def test_merged_run_shows_a_wait_on_another_machine(make_fabric, tmp_path: Path)
     flows.write_text("flow_id,start_s,src_host,dst_host,size_bytes\n"
                      "other,0,6,7,1000\nslow,1,0,4,1000\n")
     faults.write_text("at_s,action,target,value\n" + "".join(
-        f"0.9,set-delay,tor-1-0:agg-1-{plane},300ms\n" for plane in (0, 1)))
+        f"0.9,set-delay,tor-1-0:agg-1-{plane},60ms\n" for plane in (0, 1)))
     for process in spawn_runs(machines, flows, time.time() + 3, "--faults", faults):
         process.wait(timeout=TIMEOUT_S)
     run = read_run(*(machine.directory for machine in machines), output_directory=tmp_path)
     flow = run["longest_flows"][0]
     assert flow["id"] == "slow" and flow["detail"].startswith("set-delay")
     assert "tor-1-0" in flow["detail"]
+
+
+def test_delay_that_takes_links_down_is_named(tmp_path: Path) -> None:
+    experiment = Experiment(
+        tmp_path, ["--pods=2", "--tors-per-pod=2", "--aggs-per-pod=2", "--spines-per-plane=2",
+                   "--hosts-per-rack=2", "--link-rate=10Mbit", "--set=probe_period=50ms"],
+        ["permutation", "--size=1000"])
+    faults = [f"0.9,set-delay,tor-1-0:agg-1-{plane},300ms" for plane in (0, 1)]
+    for seed in range(1, 9):
+        run = read_run(simulate(tmp_path / str(seed), ["slow,1,0,4,1000"], faults,
+                                [f"--seed={seed}"], experiment.topology))
+        assert run["longest_flows"][0]["detail"].startswith("set-delay")
 
 
 @pytest.mark.parametrize("directory", sorted(
