@@ -192,3 +192,6 @@ No test bounds the heartbeat thread's CPU time, which replaces the limit of 64 k
   A switch that runs once in 30 P keeps its traffic: the gap is 48 P, and flows of 1.5 s take 3.3 s (simulated).
 - A TAP host whose port never becomes empty keeps a moved or revoked source address. The bound was twice `hold_timeout`.
 - Commands no longer follow a run directory to another file system.
+
+Two system tests are weaker under the sanitizers only, as another model's reading confirmed. `test_sessions_outlast_a_batch_longer_than_hold_timeout` has no bound on datagrams there: its tracer
+delays each system call by 20 ms, and the sanitizers' own calls push the first heartbeat beyond the dead interval. And a command counts as hung after 480 s instead of 120, since one sanitized simulation takes over 120.

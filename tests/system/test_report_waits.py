@@ -161,14 +161,17 @@ def test_real_processes_show_a_pause(fabric, tmp_path: Path) -> None:
     assert flow["detail"].startswith("pause tor-1-0")
 
 
-def test_merged_run_shows_a_wait_on_another_machine(make_fabric, tmp_path: Path) -> None:
+@pytest.mark.parametrize("delay", ["60ms", pytest.param("300ms", marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="in most runs, a query's wait hides the fault"))])
+def test_merged_run_shows_a_wait_on_another_machine(make_fabric, tmp_path: Path,
+                                                    delay: str) -> None:
     machines = start_two_machines(make_fabric)
     flows, faults = tmp_path / "input.csv", tmp_path / "faults.csv"
     # The second row is the first of its machine's flows.csv.
     flows.write_text("flow_id,start_s,src_host,dst_host,size_bytes\n"
                      "other,0,6,7,1000\nslow,1,0,4,1000\n")
     faults.write_text("at_s,action,target,value\n" + "".join(
-        f"0.9,set-delay,tor-1-0:agg-1-{plane},60ms\n" for plane in (0, 1)))
+        f"0.9,set-delay,tor-1-0:agg-1-{plane},{delay}\n" for plane in (0, 1)))
     for process in spawn_runs(machines, flows, time.time() + 3, "--faults", faults):
         process.wait(timeout=TIMEOUT_S)
     run = read_run(*(machine.directory for machine in machines), output_directory=tmp_path)

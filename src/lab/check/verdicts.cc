@@ -35,8 +35,9 @@ Verdict JudgeFallback(const Evidence& evidence) {
                          part.peak_flowlet_entries, part.settings.flowlet_table_size);
     });
   }
-  verdict.Decide(has_fallback && fabric.fallback_comparison_count > 0 &&
-                 fabric.longest_restart_fallback <= kSettlingPeriods * evidence.probe_period());
+  const bool has_ended_in_time =
+      fabric.longest_restart_fallback <= kSettlingPeriods * evidence.probe_period();
+  verdict.Decide(has_fallback && fabric.fallback_comparison_count > 0 && has_ended_in_time);
   verdict.detail =
       has_fallback
           ? fmt::format(
@@ -46,6 +47,9 @@ Verdict JudgeFallback(const Evidence& evidence) {
                 ToSeconds(fabric.longest_restart_fallback) / ToSeconds(evidence.probe_period()),
                 fabric.fallback_comparison_count)
           : "no packet was hashed for a restart or a full flowlet table";
+  if (verdict.outcome == Outcome::kNotExercised && !has_ended_in_time) {
+    verdict.detail += "; only the switch's own counter shows that the later ones waited in a queue";
+  }
   return verdict;
 }
 
