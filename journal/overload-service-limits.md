@@ -128,6 +128,18 @@ Beyond the peak, goodput kept 95 to 100% of the best. Two runs resent over 1%, w
 
 So `suvi run` kept 78, 91 and 97% of its best. Its links went down because the heartbeat thread ran out of CPU credit, which was fixed before the runs on 32 cores; this table was not measured again. 0.4.0 has no figures for the outside client here.
 
+With that fix, one fabric alone on 8 cores (`runner --factors 0.5,1,2,4 --duration 10 --timeout-factor 2`; the hypervisor withheld under 0.1 s):
+
+| Offered, MB/s | Goodput, MB/s | Resent, % | Healthy link ends down | Peak memory, GB |
+|---|---|---|---|---|
+| 378 | 349, 349, 348 | 0.00 | 0 | 3.2 |
+| 756 | 649, 668, 662 | 0.00 | 0 | 3.9 |
+| 1,512 | 607, 624, 662 | Up to 0.23 | 0 | 4.5 |
+| 3,024 | **469, 558**, 642 | Up to 0.12 | 0 | 4.5 |
+| The same under 0.4.0 | 117\*, 126\*, 140\* | 7.9 to 9.5 | About 55,000 | 5.9 |
+
+That is 72, 84 and 97% of the best. Little is resent, so the lower goodput comes with more CPU time for each packet: 19.7, 16.7 and 14.6 µs. That rise was not profiled.
+
 | Busy loops for 10 s | Delay normal after, s | The backlog needs, s |
 |---|---|---|
 | On all cores | 10.7, 12.5, 8.0 | 10.0 |
