@@ -17,7 +17,7 @@ size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record) {
   ByteWriter writer(record);
   WriteRoutedHeader(
       writer, static_cast<uint8_t>(RecordType::kAck) | (ack.has_overload_mark ? kOverloadFlag : 0),
-      destination);
+      destination, ack.traffic_class);
   writer.Write<uint8_t>(ack.host_port);
   writer.Write<uint32_t>(ack.ingress_incarnation);
   writer.Write<uint32_t>(ack.egress_incarnation);
@@ -50,6 +50,7 @@ size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record) {
 bool ParseAckRecord(RoutedRecord record, Ack& ack) {
   ByteReader reader(record.body());
   ack.has_overload_mark = (record.flags() & kOverloadFlag) != 0;
+  ack.traffic_class = record.traffic_class();
   ack.host_port = reader.Read<uint8_t>();
   ack.ingress_incarnation = reader.Read<uint32_t>();
   ack.egress_incarnation = reader.Read<uint32_t>();

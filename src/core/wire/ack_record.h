@@ -37,6 +37,7 @@ struct Ack {
   [[nodiscard]] bool is_host_ready() const { return is_host_connected && !is_host_blocked; }
 
   HostPortIndex host_port = 0;
+  TrafficClass traffic_class = kDefaultClass;
   // Both as in the packets that the acknowledgment answers.
   Incarnation ingress_incarnation = 0;
   Incarnation egress_incarnation = 0;

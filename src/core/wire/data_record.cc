@@ -29,7 +29,7 @@ size_t PrependDataHeader(RackId destination, const DataHeader& header, uint8_t* 
       static_cast<uint8_t>(header.is_ack_request ? RecordType::kAckRequest : RecordType::kData) |
           (header.is_fragment || header.is_recall ? kFragmentFlag : 0) |
           (is_takeover ? kTakeoverFlag : 0),
-      destination);
+      destination, header.traffic_class | (header.is_backlog ? kBacklogFlag : 0));
   writer.Write<uint32_t>(header.flow_hash);
   writer.Write<uint16_t>(0);
   writer.Write<uint8_t>(header.host_port);
@@ -70,6 +70,8 @@ std::optional<DataRecord> ParseDataRecord(RoutedRecord record) {
   header.predecessor = predecessor_distance == 0 ? 0 : header.sequence - predecessor_distance;
   (record.is_data() ? header.is_fragment : header.is_recall) =
       (record.flags() & kFragmentFlag) != 0;
+  header.traffic_class = record.traffic_class();
+  header.is_backlog = record.is_backlog();
   header.has_waited_in_stall = (record.flags() & kStallFlag) != 0;
   header.has_overload_mark = (record.flags() & kOverloadFlag) != 0;
   header.is_ack_request = !record.is_data();

@@ -26,6 +26,9 @@ struct DataHeader {
   // Set on the way; the writer leaves it zero.
   uint8_t queue_delay = 0;
   HostPortIndex host_port = 0;
+  TrafficClass traffic_class = kDefaultClass;
+  // kBacklogFlag.
+  bool is_backlog = false;
   Incarnation ingress_incarnation = 0;
   Incarnation egress_incarnation = 0;
   ChannelTimestamp timestamp = 0;

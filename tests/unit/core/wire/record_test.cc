@@ -42,6 +42,20 @@ TEST(DataRecordTest, RoundTripsSequencesOfEveryWidth) {
   }
 }
 
+TEST(DataRecordTest, BacklogIsScheduledAsBulkAndKeepsItsChannelClass) {
+  std::vector<uint8_t> buffer;
+  DataHeader header{
+      .traffic_class = kTrainingClass, .ingress_incarnation = 5, .sequence = 1, .base = 1};
+  EXPECT_EQ(RoutedRecord(BuildDataRecord(header, 40, buffer)).scheduling_class(), kTrainingClass);
+
+  header.is_backlog = true;
+  const RoutedRecord record(BuildDataRecord(header, 40, buffer));
+  EXPECT_EQ(record.scheduling_class(), kBulkClass);
+  const DataHeader parsed = ParseDataRecord(record).value().header;
+  EXPECT_EQ(parsed.traffic_class, kTrainingClass);
+  EXPECT_TRUE(parsed.is_backlog);
+}
+
 TEST(DataRecordTest, RejectsSequenceBeyondWindow) {
   std::vector<uint8_t> buffer;
   const DataHeader header{.ingress_incarnation = 5, .sequence = 1 + kSequenceWindow, .base = 1};
