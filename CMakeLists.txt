@@ -24,7 +24,7 @@ include(cmake/targets.cmake)
 # A module depends only on modules listed before it.
 foreach(module
     base
-    core/config core/wire core/custody core/runtime core/link core/routing core/balance
+    core/wire core/config core/custody core/runtime core/link core/routing core/balance
     core/transport core/gateway core/switch
     scheduler emulation
     daemon

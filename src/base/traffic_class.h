@@ -54,6 +54,7 @@ constexpr TrafficClass GetDefaultTrafficClass(uint8_t dscp) {
 
 // Bit `i` stands for class `i`.
 using ClassSet = uint8_t;
+inline constexpr ClassSet kAllClasses = (1U << kTrafficClassCount) - 1;
 constexpr ClassSet GetClassBit(TrafficClass traffic_class) { return 1U << traffic_class; }
 
 // The percentage of the bytes that each class gets at least, while it has a backlog.

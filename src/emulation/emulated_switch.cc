@@ -115,9 +115,18 @@ bool EmulatedSwitch::CanReadFrame(HostPortIndex port) const {
          parts_->core.GetHostPort(port).CanAcceptFrame();
 }
 
-bool EmulatedSwitch::CanReadFrameFor(HostPortIndex port, Ipv4Address destination) const {
+ClassSet EmulatedSwitch::GetReadableClasses(HostPortIndex port) const {
+  return CanReadFrame(port) ? kAllClasses : 0;
+}
+
+bool EmulatedSwitch::CanReadFrameFor(HostPortIndex port, Ipv4Address destination,
+                                     TrafficClass /*traffic_class*/) const {
   return parts_->core.GetHostPort(port).CanAcceptFrameFor(destination);
 }
+
+void EmulatedSwitch::SetClassPlan(ClassPlan plan) { parts_->core.SetClassPlan(std::move(plan)); }
+
+const ClassPlan& EmulatedSwitch::class_plan() const { return parts_->core.class_plan(); }
 
 void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time,
                                  bool is_stale) {

@@ -61,9 +61,12 @@ class EmulatedSwitch {
   void RecordHostProgress(HostPortIndex port);
   // False while the host link's rate or a full ingress buffer holds the port back.
   [[nodiscard]] bool CanReadFrame(HostPortIndex port) const;
-  // False while `destination` has its share of the ingress buffer. A port need not obey it.
-  [[nodiscard]] bool CanReadFrameFor(HostPortIndex port, Ipv4Address destination) const;
-  // Takes one Ethernet frame, without its length. CanReadFrame must be true. `read_time` must not
+  // For a port with an input queue for each class: the classes of which it may pass a frame.
+  [[nodiscard]] ClassSet GetReadableClasses(HostPortIndex port) const;
+  // False while `destination` has its share of the class's ingress buffer. A port need not obey it.
+  [[nodiscard]] bool CanReadFrameFor(HostPortIndex port, Ipv4Address destination,
+                                     TrafficClass traffic_class = kDefaultClass) const;
+  // Takes one Ethernet frame, without its length. The port must be readable. `read_time` must not
   // precede the host's write. After a kill, the port's rx_frames shows whether it was taken.
   // `is_stale` tells that the frame's sender is no longer the port's host.
   void HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time, bool is_stale = false);
@@ -72,6 +75,10 @@ class EmulatedSwitch {
 
   // Runs timers, sends the output, and returns the next deadline.
   TimePoint FinishBatch();
+
+  // Between batches; see SwitchCore::SetClassPlan.
+  void SetClassPlan(ClassPlan plan);
+  [[nodiscard]] const ClassPlan& class_plan() const;
 
   // For a handover, between batches.
   [[nodiscard]] std::vector<HostConnectionState> ListConnections() const;

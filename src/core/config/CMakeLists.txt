@@ -1,1 +1,1 @@
-suvi_add_module(config suvi_base)
+suvi_add_module(config suvi_wire)

@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "base/units.h"
 #include "core/config/address_plan.h"
+#include "core/config/class_plan.h"
 #include "core/config/settings.h"
 
 namespace suvi {
@@ -86,6 +87,8 @@ struct SwitchConfig {
   // HashMachine of each rack's machine, according to this switch's file. Only a ToR has them.
   std::vector<uint32_t> rack_machine_hashes;
   Settings settings;
+  // As of the start. A running switch reads SwitchContext::classes, which can change.
+  ClassPlan classes;
   // Expected round trip between the two most distant racks: twice the sum, over the links between
   // them, of delay + batch_interval / 2 + the transfer time of one host_mtu packet.
   Duration round_trip{};

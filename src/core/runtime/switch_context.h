@@ -43,6 +43,7 @@ struct SwitchContext {
   }
 
   const SwitchConfig config;
+  ClassPlan classes = config.classes;
   SwitchLimits limits;
   SwitchCounters& counters;
   Random random;

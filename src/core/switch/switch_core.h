@@ -32,6 +32,9 @@ class SwitchCore : private LinkListener {
   }
   // While set, the operator wants no traffic through this switch.
   void SetTransitDrained(bool is_drained) { is_transit_drained_ = is_drained; }
+  // Applies to the packets that the switch accepts from now on. Each flow stays in order.
+  void SetClassPlan(ClassPlan plan) { context_.classes = std::move(plan); }
+  [[nodiscard]] const ClassPlan& class_plan() const { return context_.classes; }
   // Returns the next deadline.
   TimePoint FinishBatch();
 

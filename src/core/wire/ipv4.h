@@ -30,6 +30,7 @@ class Ipv4Packet {
   [[nodiscard]] size_t header_size() const { return (bytes_[0] & 0x0fU) * size_t{4}; }
   [[nodiscard]] bool is_fragment() const { return (fragment_field() & 0x3fff) != 0; }
   [[nodiscard]] bool is_later_fragment() const { return (fragment_field() & 0x1fff) != 0; }
+  [[nodiscard]] uint8_t dscp() const { return bytes_[1] >> 2; }
   [[nodiscard]] bool is_ecn_capable() const { return (bytes_[1] & 0x03) != 0; }
   [[nodiscard]] uint8_t ttl() const { return bytes_[8]; }
   [[nodiscard]] uint8_t protocol() const { return bytes_[9]; }

@@ -67,9 +67,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLocation, rack, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPrefix, address, length, host)
 SUVI_DEFINE_JSON_WITH_OPTIONAL(AddressPlan, (prefixes, sources), network, rack_prefix_length,
                                first_hosts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValueRange<Ipv4Address>, first, last)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValueRange<uint16_t>, first, last)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassRule, traffic_class, protocol, addresses, ports)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassPlan, dscp_classes, rules, minimum_shares)
 SUVI_DEFINE_JSON_WITH_OPTIONAL(SwitchConfig,
                                (send_group_count, rack_list_hashes, machine_first_rack,
-                                rack_machine_hashes),
+                                rack_machine_hashes, classes),
                                id, label, name, endpoint, tier, top_tier, ports, host_ports,
                                addresses, settings, round_trip, probe_round_trip, key)
 

@@ -8,8 +8,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TopologySwitch, name, endpoint, host_ports, l
                                    placement_group)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TopologyLink, switches, ports, rate, delay)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TapPort, host, device)
-SUVI_DEFINE_JSON_WITH_OPTIONAL(Topology, (host_names, generation), switches, links, addresses,
-                               settings, taps, key_file)
+SUVI_DEFINE_JSON_WITH_OPTIONAL(Topology, (host_names, generation, classes), switches, links,
+                               addresses, settings, taps, key_file)
 
 std::string FormatTopologyJson(const Topology& topology) { return Json(topology).dump(); }
 

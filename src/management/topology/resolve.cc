@@ -188,6 +188,7 @@ SwitchConfig BuildSwitchConfig(const Topology& topology, const SwitchLabels& lab
   config.host_ports = entry.host_ports;
   config.addresses = topology.addresses;
   config.settings = topology.settings;
+  config.classes = topology.classes;
   config.round_trip = round_trip;
   config.key = key;
   for (const uint32_t index : entry.links) {

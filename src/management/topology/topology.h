@@ -54,6 +54,7 @@ struct Topology {
   // The `network` of a topology file, which has room for more racks. It is not stored as JSON.
   std::optional<Ipv4Network> file_network;
   Settings settings;
+  ClassPlan classes;
   // One for each host port with is_tap.
   std::vector<TapPort> taps;
   // Of the hosts that do not have their default name.

@@ -5,6 +5,7 @@
 
 #include "core/config/settings_table.h"
 #include "core/config/values.h"
+#include "management/topology/classes_section.h"
 #include "management/topology/name_index.h"
 #include "management/topology/resolve.h"
 #include "management/topology/switch_labels.h"
@@ -253,6 +254,13 @@ void ListDifferences(const Topology& running, TopologyChange& change) {
   }
   for (const auto& [name, description] : running_parts) {
     if (removed_parts.contains(name)) change.differences.push_back("- " + name);
+  }
+  for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+    const std::string running_entry = FormatClass(running.classes, index);
+    const std::string entry = FormatClass(change.target.classes, index);
+    if (entry == running_entry) continue;
+    change.differences.push_back(
+        fmt::format("~ class {}: {} -> {}", kTrafficClassNames[index], running_entry, entry));
   }
 }
 

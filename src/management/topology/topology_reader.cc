@@ -5,6 +5,7 @@
 #include "base/text_file.h"
 #include "core/config/settings_table.h"
 #include "core/config/values.h"
+#include "management/topology/classes_section.h"
 #include "management/topology/hosts_reader.h"
 #include "management/topology/name_index.h"
 #include "management/topology/placement.h"
@@ -300,12 +301,13 @@ Topology ParseTopology(std::string_view text, const std::filesystem::path& path)
   CheckVersion(document);
   const YamlMap root(
       document, {"version", "generation", "clos", "defaults", "switches", "links", "hosts", "taps",
-                 "network", "machines", "base_port", "key_file", "settings"});
+                 "network", "machines", "base_port", "key_file", "classes", "settings"});
   const std::vector<YamlMap> switch_entries = ReadSwitchEntries(root);
   Topology topology = ReadGraph(root, switch_entries);
   topology.generation = root.ParseOptional("generation", ParseInteger, 1, UINT32_MAX).value_or(0);
   ReadPlacement(topology, root, switch_entries);
   ReadHosts(topology, root);
+  ReadClasses(topology, root);
   ReadTaps(topology, root);
   ReadKeyPath(topology, root, path);
   topology.settings = ReadSettings(root.Find("settings"));

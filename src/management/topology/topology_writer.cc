@@ -2,6 +2,7 @@
 
 #include "core/config/settings_table.h"
 #include "core/config/values.h"
+#include "management/topology/classes_section.h"
 #include "management/topology/name_index.h"
 #include "management/topology/topology_file.h"
 
@@ -122,7 +123,8 @@ std::string FormatTopology(const Topology& topology) {
                   topology.key_file.empty() ? "none" : FormatScalar(topology.key_file));
   if (topology.generation != 0) text += fmt::format("generation: {}\n", topology.generation);
   text += FormatSettingsSection(topology.settings) + FormatSwitchesSection(topology) +
-          FormatLinksSections(topology) + FormatHostsSection(topology);
+          FormatLinksSections(topology) + FormatHostsSection(topology) +
+          FormatClassesSection(topology.classes);
   if (!topology.taps.empty()) text += "taps:\n";
   for (const TapPort& tap : topology.taps) {
     text += fmt::format("  - {{host: {}, device: {}}}\n", tap.host, FormatScalar(tap.device));
