@@ -32,7 +32,7 @@ class GenerateCommand : public Command {
  public:
   explicit GenerateCommand(CLI::App& app) {
     AddParsedOption(app, "--preset", preset_, GetPreset, "A shape, which other options modify")
-        ->type_name("small|medium|reference");
+        ->type_name("small|medium|reference|large");
     for (size_t index = 0; index < kCountOptions.size(); ++index) {
       const CountOption& option = kCountOptions[index];
       AddIntegerOption(app, option.name, counts_[index], option.minimum, option.maximum,
@@ -103,7 +103,7 @@ class GenerateCommand : public Command {
     }
     if (!link_rate_) missing_options.emplace_back("--link-rate");
     if (!preset_ && !missing_options.empty()) {
-      throw InputError(fmt::format("generate needs --preset small|medium|reference, or {}",
+      throw InputError(fmt::format("generate needs --preset small|medium|reference|large, or {}",
                                    fmt::join(missing_options, ", ")));
     }
     shape.link_rate = link_rate_.value_or(shape.link_rate);

@@ -75,8 +75,9 @@ ClosShape GetPreset(std::string_view name) {
   if (preset == "small") return {4, 4, 4, 2, 4, Rate::FromBitsPerSecond(100e6)};
   if (preset == "medium") return {8, 8, 4, 4, 4, Rate::FromBitsPerSecond(50e6)};
   if (preset == "reference") return {32, 16, 8, 8, 8, Rate::FromBitsPerSecond(5e6)};
+  if (preset == "large") return {64, 32, 16, 16, 16, Rate::FromBitsPerSecond(600e3)};
   throw InputError(
-      fmt::format("unknown preset {}; expected small, medium or reference", Quote(name)));
+      fmt::format("unknown preset {}; expected small, medium, reference or large", Quote(name)));
 }
 
 Rate GetSpineLinkRate(const ClosShape& shape) {

@@ -25,7 +25,7 @@ struct ClosShape {
   Duration link_delay = kDefaultLinkDelay;
 };
 
-// Returns the shape named small, medium or reference. Throws InputError for another name.
+// Returns the shape named small, medium, reference or large. Throws InputError for another name.
 ClosShape GetPreset(std::string_view name);
 
 Rate GetSpineLinkRate(const ClosShape& shape);

@@ -46,8 +46,8 @@ TEST(SettingsTest, ProbePeriodIsAtLeastTwiceTheBatchInterval) {
 }
 
 TEST(SettingsTest, AutoProbePeriodsOfThePresetsKeepTheirDocumentedBounds) {
-  for (const auto& [preset, bound] :
-       {std::pair("small", 5), std::pair("medium", 10), std::pair("reference", 50)}) {
+  for (const auto& [preset, bound] : {std::pair("small", 5), std::pair("medium", 10),
+                                      std::pair("reference", 50), std::pair("large", 400)}) {
     const Topology topology = BuildClos(GetPreset(preset));
     const Settings settings = ResolveSettings(topology, 32);
     EXPECT_LE(settings.probe_period.value(), milliseconds(bound)) << preset;
