@@ -154,17 +154,8 @@ std::vector<TapFrameStore::Slot*> RecoverSlots(TapFrameStore& store) {
   return slots;
 }
 
-// A kill can leave only the IP header to tell the size of a read.
-std::string WrapInIpv4(const std::string& payload) {
-  std::string frame = std::string(kEthernetHeaderSize + kMinIpv4HeaderSize, '\0') + payload;
-  auto* ip_header = reinterpret_cast<uint8_t*>(&frame[kEthernetHeaderSize]);
-  StoreInteger<uint16_t>(ip_header - sizeof kIpv4EtherType, kIpv4EtherType);
-  ip_header[0] = 0x45;
-  SetIpv4Size(ip_header, frame.size() - kEthernetHeaderSize);
-  return frame;
-}
-
-void RunTapProcess(ByteReader& input, PortFixture& fixture, int step_count) {
+void RunTapProcess(ByteReader& input, PortFixture& fixture, TapReadTotals& device_totals,
+                   int step_count) {
   TapFrameStore store(fixture.storage(), kMaxTapFrameSize, /*max_frame_count=*/20);
   std::vector<TapFrameStore::Slot*> slots = RecoverSlots(store);
   for (int step = 1; step <= step_count; ++step) {
@@ -177,14 +168,15 @@ void RunTapProcess(ByteReader& input, PortFixture& fixture, int step_count) {
       slots.erase(slots.begin());
       if (action == 0 && kill_point != 0) fixture.TakeFrame(frame);
     } else {
-      const std::string frame = WrapInIpv4(fixture.MakeFrame());
+      const std::string frame = fixture.MakeFrame();
       const auto [header, buffer] = store.BeginRead(kUnpausedQueue);
       std::ranges::fill(header, 0);
       std::ranges::copy(frame, buffer.begin());
       fixture.RecordRead(frame);
+      device_totals = {device_totals.count + 1, device_totals.size + frame.size()};
       if (kill_point == 0) return;
       const FrameSegmenter read({}, buffer.first(frame.size()));
-      store.FinishRead(read);
+      store.FinishRead(read, frame.size());
       if (kill_point == 1) return;
       if (auto* slot = store.Add(read, kUnpausedQueue, {}, {})) slots.push_back(slot);
     }
@@ -193,9 +185,11 @@ void RunTapProcess(ByteReader& input, PortFixture& fixture, int step_count) {
 }
 
 void FuzzTapPort(ByteReader& input, PortFixture& fixture) {
+  TapReadTotals device_totals;
   for (int count = input.Read<uint8_t>() % 8; count >= 0; --count) {
-    RunTapProcess(input, fixture, input.Read<uint8_t>() % kMaxStepCount);
+    RunTapProcess(input, fixture, device_totals, input.Read<uint8_t>() % kMaxStepCount);
     fixture.PrepareRestart();
+    fixture.storage().CommitTapReadTotals(device_totals, /*is_same_device=*/true);
   }
   TapFrameStore store(fixture.storage(), kMaxTapFrameSize, /*max_frame_count=*/20);
   for (const TapFrameStore::Slot* slot : RecoverSlots(store))

@@ -72,6 +72,10 @@ With another process holding the descriptor, 2,000 kills of a minimal worker los
 | **A marker in shared memory that the kernel overwrites** | 0 | **The device's `rx_packets`** | 0 |
 | | | An io_uring completion | 0 |
 
+The size of an interrupted read ends with the process. It was first taken from the IP header, which completed a raw frame that is shorter than its header says with older bytes of the buffer.
+A pattern in the buffer cannot be exact, since a frame can end with the same byte, and a filter that drops such frames would hide them from captures. The device's `tx_packets` and `tx_bytes` have
+the fact, so the commit keeps their expected values. If the device is gone, or another process has read from it, that one read counts as `input_lost`.
+
 The segmenter used to work in place. It now builds each frame in its slot, with the same one copy, so a start can resume at any frame.
 
 ## Counting
@@ -123,5 +127,4 @@ At 10 Gbit/s, even a throttled queue is faster than an emulated ToR.
 ## Limits
 - **A bridge that stops forwarding within a write.** The write succeeds, the bridge counts no discard, and Linux has no write that depends on the state. So the ToR cannot know whether the frames arrived: repeating them could deliver
   them twice. They have reached the host's device, as with a firewall rule, and count as `unread`.
-- **The size of an interrupted read** ends with the process, and is taken from the IP header. A raw frame that is shorter than its header says, in the one read that a kill interrupts, is completed with older bytes instead of being refused.
 - **A host that spreads the datagrams of one socket** by over 64 fragments loses them, as on any link.

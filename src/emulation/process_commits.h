@@ -94,6 +94,12 @@ struct StreamInputCommit {
   RefusalUpdate refusals;
 };
 
+// The tx_packets and tx_bytes of a TAP device, which the kernel raises within each read.
+struct TapReadTotals {
+  uint64_t count = 0;
+  uint64_t size = 0;
+};
+
 // See TapFrameStore.
 struct TapInputCommit {
   // No VirtioHeader has all these flags.
@@ -114,8 +120,9 @@ struct TapInputCommit {
   uint8_t read_queue_index = 0;
   // The kernel stores the VirtioHeader of a read here, over a first byte of kUnreadFlags.
   std::array<uint8_t, 10> read_header{};
-  // The fields about the read's size and frames are not yet set.
+  // The fields about the read's size and frames are not yet set, and read_totals lacks it.
   bool is_reading = false;
+  TapReadTotals read_totals;
   RefusalUpdate refusals;
 };
 

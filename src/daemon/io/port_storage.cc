@@ -17,7 +17,6 @@ static_assert(sizeof(ProcessCommits::read_buffer) >= kLengthPrefixSize + kMaxFra
 // Holds a stream port's largest frame, or the frames of two TCP segments of a TAP port, so a port
 // works in a full file system.
 constexpr size_t kMinFileSize = 160 << 10;
-constexpr size_t kArpFrameSize = 42;
 constexpr size_t kMaxGrowthSize = 64 << 10;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 
@@ -30,22 +29,31 @@ MemoryMap MapInputFile(const std::filesystem::path& path, size_t max_size) {
 
 }  // namespace
 
-TapInputCommit PortStorage::RecoverTapCommit() const {
+TapInputCommit PortStorage::RecoverTapCommit(std::optional<TapReadTotals> device_totals) const {
   DoubleBuffer<TapInputCommit>& commit = port_commits().tap;
   if (commit.Get().rx_frames > rx_frames()) commit.Swap();
   TapInputCommit last = commit.Get();
-  if (std::exchange(last.is_reading, false) &&
-      last.read_header[0] != TapInputCommit::kUnreadFlags) {
-    // The call's result has ended with the process, but a packet has its size in its IP header.
-    // Of another frame, the switch reads at most an ARP message.
-    const Bytes buffer(commits.read_buffer);
-    const std::optional<Ipv4Packet> packet = ParseIpv4Frame(buffer);
-    last.read_size = packet ? kEthernetHeaderSize + packet->bytes().size() : kArpFrameSize;
-    last.unqueued_count =
-        FrameSegmenter(std::bit_cast<VirtioHeader>(last.read_header), buffer).frame_count();
-    last.frame_count += last.unqueued_count;
+  if (!std::exchange(last.is_reading, false) ||
+      last.read_header[0] == TapInputCommit::kUnreadFlags) {
+    return last;
   }
+  // The call's result has ended with the process, and only the device knows the read's size.
+  const bool has_size = device_totals && device_totals->count == last.read_totals.count + 1 &&
+                        device_totals->size - last.read_totals.size <= kMaxFrameSize;
+  last.read_size = has_size ? device_totals->size - last.read_totals.size : kMaxFrameSize;
+  const size_t frame_count = FrameSegmenter(std::bit_cast<VirtioHeader>(last.read_header),
+                                            Bytes(commits.read_buffer).first(last.read_size))
+                                 .frame_count();
+  last.frame_count += frame_count;
+  last.unqueued_count = has_size ? frame_count : 0;
   return last;
+}
+
+void PortStorage::CommitTapReadTotals(TapReadTotals device_totals, bool is_same_device) const {
+  TapInputCommit next =
+      RecoverTapCommit(is_same_device ? std::optional(device_totals) : std::nullopt);
+  next.read_totals = device_totals;
+  port_commits().tap.Set(next);
 }
 
 void PortStorage::DiscardTapInput() const {

@@ -29,9 +29,12 @@ struct PortStorage {
   // Adds the bytes of a stream port's read, if it has one, to its commit, and counts their invalid
   // lengths.
   void CommitStreamRead() const;
-  // Returns the last valid commit of a TAP port's previous process, completed by a read that it had
-  // not parsed.
-  [[nodiscard]] TapInputCommit RecoverTapCommit() const;
+  // Returns the last valid commit of a TAP port's previous process. Its frame_count includes a read
+  // that the process had not parsed. Those frames are lost unless `device_totals` give its size.
+  [[nodiscard]] TapInputCommit RecoverTapCommit(
+      std::optional<TapReadTotals> device_totals = std::nullopt) const;
+  // Call it before a TapFrameStore recovers. It completes that read.
+  void CommitTapReadTotals(TapReadTotals device_totals, bool is_same_device) const;
   // Both count the frames that the core has not taken as input_lost.
   void DiscardTapInput() const;
   void DiscardStreamInput(const StreamInputCommit& next = {}) const;

@@ -16,6 +16,8 @@ std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, i
     const auto xdp_mode = FindAttribute(
         FindAttribute(std::span(link).subspan(sizeof(ifinfomsg)), IFLA_XDP), IFLA_XDP_ATTACHED);
     statistics = {.device_drop_count = device.tx_dropped,
+                  .read_count = device.tx_packets,
+                  .read_size = device.tx_bytes,
                   .misaddressed_count = device.rx_otherhost_dropped,
                   .write_count = device.rx_packets,
                   .has_xdp_program = !xdp_mode.empty() && xdp_mode[0] != std::byte{0},

@@ -12,6 +12,9 @@ namespace suvi {
 struct TransmitStatistics {
   uint64_t device_drop_count = 0;
   uint64_t qdisc_drop_count = 0;
+  // What processes have read from the device, in reads and in bytes.
+  uint64_t read_count = 0;
+  uint64_t read_size = 0;
   // In the root qdisc.
   uint64_t queued_count = 0;
   // Of the receive path: dropped because they were for another MAC address.

@@ -89,8 +89,10 @@ TapFrameStore::ReadBuffers TapFrameStore::BeginRead(size_t queue_index) {
           MutableBytes(storage_.commits.read_buffer).first(kMaxFrameSize)};
 }
 
-void TapFrameStore::FinishRead(const FrameSegmenter& read) {
+void TapFrameStore::FinishRead(const FrameSegmenter& read, size_t read_size) {
   TapInputCommit next = commit().Get();
+  ++next.read_totals.count;
+  next.read_totals.size += read_size;
   next.unqueued_count = read.frame_count();
   next.frame_count += next.unqueued_count;
   next.read_size = read.buffer().size();

@@ -114,6 +114,8 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
     // Neither process gets a notification of a change during a handover.
     if (monitor_ && monitor_->watch.UpdateAddress()) BeginConnection(connection_time_);
   }
+  const std::optional<TransmitStatistics> statistics =
+      device_ ? ResolveInterruptedCalls(state) : std::nullopt;
   input_ = std::make_unique<TapInputQueue>(
       GetQueueLimits(config, rate_), std::move(can_accept_flow), storage,
       [&addresses = config.addresses](const FlowKey& flow) -> size_t {
@@ -122,7 +124,11 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
       });
   if (!device_) return;
   reader_.emplace(device_->queues, GetReadLimits(config, rate_, device_->properties), *input_);
-  OpenAccount(state);
+  // A named namespace's device has belonged to this port since its creation.
+  loss_account_.emplace(
+      storage_, device_->properties.device_id, device_->queues.size() > 1,
+      namespace_id_.empty() ? statistics.value_or(TransmitStatistics()) : TransmitStatistics());
+  if (state.device_statistics) loss_account_->HandleOpening(*state.device_statistics);
 }
 
 void TapHostPort::CreateMonitor(DeviceLocation location) {
@@ -141,25 +147,20 @@ void TapHostPort::CreateMonitor(DeviceLocation location) {
   changes_ = {.has_changed = true};
 }
 
-// It also decides the write in which the previous process was killed.
-void TapHostPort::OpenAccount(HostIoState& state) {
-  const uint64_t device_id = device_->properties.device_id;
-  const bool is_same_device = TapLossAccount::HasStoredAccount(storage_, device_id);
+std::optional<TransmitStatistics> TapHostPort::ResolveInterruptedCalls(const HostIoState& state) {
+  const bool is_same_device =
+      TapLossAccount::HasStoredAccount(storage_, device_->properties.device_id);
   std::optional<TransmitStatistics> statistics = state.device_statistics;
   if (!statistics && monitor_ && (!is_same_device || state.is_recovered)) {
     statistics = monitor_->drop_reader.ReadStatistics();
   }
-  if (statistics) {
-    if (is_same_device && !statistics->has_xdp_program) {
-      output_.ResolveInterruptedWrite(statistics->write_count);
-    }
-    storage_.port_commits().tap_write_count.Set(statistics->write_count);
+  if (!statistics) return std::nullopt;
+  storage_.CommitTapReadTotals({statistics->read_count, statistics->read_size}, is_same_device);
+  if (is_same_device && !statistics->has_xdp_program) {
+    output_.ResolveInterruptedWrite(statistics->write_count);
   }
-  // A named namespace's device has belonged to this port since its creation.
-  loss_account_.emplace(
-      storage_, device_id, device_->queues.size() > 1,
-      namespace_id_.empty() ? statistics.value_or(TransmitStatistics()) : TransmitStatistics());
-  if (state.device_statistics) loss_account_->HandleOpening(*statistics);
+  storage_.port_commits().tap_write_count.Set(statistics->write_count);
+  return statistics;
 }
 
 TapHostPort::~TapHostPort() {

@@ -72,7 +72,9 @@ class TapHostPort final : public HostPortIo {
   };
 
   void CreateMonitor(DeviceLocation location);
-  void OpenAccount(HostIoState& state);
+  // Decides the read or write in which the previous process was killed, by the device's counters.
+  // Returns them, except after a handover.
+  std::optional<TransmitStatistics> ResolveInterruptedCalls(const HostIoState& state);
   void BeginConnection(TimePoint now);
   void ReadDeviceChanges();
   void HandleDeviceChanges(TimePoint now);

@@ -143,7 +143,7 @@ size_t TapInputQueue::Push(const VirtioHeader& header, Bytes buffer, TimePoint n
                            size_t queue_index) {
   if (backlogs_[kUnpausedQueue] == 0) stall_time_ = {};
   const FrameSegmenter read(header, buffer);
-  store_.FinishRead(read);
+  store_.FinishRead(read, buffer.size());
   AddFrames(read, queue_index, now);
   return read.frame_count();
 }

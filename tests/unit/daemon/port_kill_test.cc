@@ -1,5 +1,4 @@
 // Kills child processes that drive a port, and checks what the next process finds.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
@@ -222,6 +221,11 @@ TEST_F(PortKillTest, TapQueueReturnsEachFrameOnceAndInOrder) {
         [&] { return storage_.rx_frames(); }, [] {});
     storage_.commits.RedoRefusals(storage_.counters);
     const TapInputCommit last = storage_.port_commits().tap.Get();
+    const uint64_t read_count =
+        last.read_totals.count + (last.is_reading && last.read_header[0] == header.flags ? 1 : 0);
+    storage_.CommitTapReadTotals(
+        {read_count, read_count * BuildFrame({.payload_size = 100}).size()},
+        /*is_same_device=*/true);
     TapInputQueue queue(kTapLimits, accept_flow, storage_);
     ASSERT_TRUE(take_frames(queue));
     // The kill can also fall between a read and the test's count of it.
@@ -281,10 +285,12 @@ TEST_F(PortKillTest, ReadWithoutAChecksumDoesNotDependOnTheFile) {
 
 TEST_F(PortKillTest, NextProcessResumesAnUnparsedTapRead) {
   const FlowFilter accept_flow = [](const FlowKey&) { return true; };
+  const Frame segment = BuildFrame({.payload_size = 3000});
   {
     TapInputQueue queue(kTapLimits, {}, storage_);
-    ReadSegment(queue, BuildFrame({.payload_size = 3000}), MakeGsoHeader(1000));
+    ReadSegment(queue, segment, MakeGsoHeader(1000));
   }
+  storage_.CommitTapReadTotals({1, segment.size()}, /*is_same_device=*/true);
   TapInputQueue queue(kTapLimits, accept_flow, storage_);
   for (const uint16_t id : {0, 1, 2}) {
     EXPECT_TRUE(
@@ -303,16 +309,38 @@ TEST_F(PortKillTest, UnparsedTapReadIsCountedIfAnotherPortHasReadSince) {
   EXPECT_EQ(GetLostCount(), 3);
 }
 
-// A known issue: the recovery takes the frame's size from its IP header.
 TEST_F(PortKillTest, InterruptedTapReadOfATruncatedFrameGainsNoBytes) {
+  const FlowFilter accept_flow = [](const FlowKey&) { return true; };
   Frame frame = BuildFrame({.payload_size = 1000});
-  frame.resize(100);
+  storage_.CommitTapReadTotals({7, 5000}, /*is_same_device=*/false);
   {
-    TapInputQueue queue(kTapLimits, {}, storage_);
-    ReadSegment(queue, frame, {});
+    TapInputQueue queue(kTapLimits, accept_flow, storage_);
+    queue.Push({}, ReadSegment(queue, frame, {}), {});
+    queue.Pop({});
+    test_storage_.CountFrame();
+    ReadSegment(queue, Frame(frame.begin(), frame.begin() + 100), {});
   }
-  const size_t read_size = storage_.RecoverTapCommit().read_size;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(read_size, frame.size()), "read_size");
+  storage_.CommitTapReadTotals({9, 5000 + frame.size() + 100}, /*is_same_device=*/true);
+  frame.resize(100);
+  TapInputQueue queue(kTapLimits, accept_flow, storage_);
+  EXPECT_TRUE(std::ranges::equal(queue.Pop({}).value(), frame));
+  EXPECT_EQ(GetLostCount(), 0);
+}
+
+TEST_F(PortKillTest, UnparsedTapReadIsCountedIfTheDeviceDoesNotGiveItsSize) {
+  const Frame segment = BuildFrame({.payload_size = 3000});
+  // The device is gone; another program has read from it; it is another device.
+  for (const int variant : {0, 1, 2}) {
+    storage_.CommitTapReadTotals({}, /*is_same_device=*/false);
+    {
+      TapInputQueue queue(kTapLimits, {}, storage_);
+      ReadSegment(queue, segment, MakeGsoHeader(1000));
+    }
+    if (variant == 1) storage_.CommitTapReadTotals({2, segment.size()}, /*is_same_device=*/true);
+    if (variant == 2) storage_.CommitTapReadTotals({1, segment.size()}, /*is_same_device=*/false);
+    EXPECT_TRUE(TapInputQueue(kTapLimits, {}, storage_).empty());
+    EXPECT_EQ(GetLostCount(), 3 * (variant + 1));
+  }
 }
 
 TEST_F(PortKillTest, DevicesWriteCountDecidesAnInterruptedTapWrite) {
