@@ -6,6 +6,7 @@
 #include "cli/fabric_command.h"
 #include "cli/json_table.h"
 #include "management/launch/generation.h"
+#include "management/launch/holder_processes.h"
 #include "management/launch/readiness.h"
 
 namespace suvi {
@@ -177,6 +178,13 @@ OrderedJson DescribeHealth(const Fabric& fabric) {
     AddWarnings(fabric, id, warnings);
   }
   AddGenerationWarnings(fabric, warnings);
+  for (const std::string& name : ListDeadHolders(fabric.directory())) {
+    warnings.push_back(
+        {{"switch", name},
+         {"neighbor", nullptr},
+         {"cause", "holder_dead"},
+         {"detail", "is dead, so it keeps no host port through a crash of its ToR"}});
+  }
   // A stopped switch explains its neighbors' links, so it comes first.
   std::stable_partition(problems.begin(), problems.end(), [](const OrderedJson& problem) {
     return problem["cause"] == "dead" || problem["cause"] == "paused" ||

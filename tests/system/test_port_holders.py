@@ -313,3 +313,13 @@ def test_unprivileged_holders_keep_more_descriptors_than_their_limit():
                 assert_delivery(sender, receiver)
         finally:
             fabric.stop()
+
+
+def test_health_warns_of_a_holder_that_has_not_been_restarted(pair):
+    fabric, _, _, holders = pair
+    assert fabric.query("health")["warnings"] == []
+    # Without this file, no holder starts.
+    os.remove(f"{holders.directory}/fabric.holders")
+    holders.send_signal(signal.SIGKILL, 0)
+    warning = wait_until(lambda: fabric.query("health")["warnings"])[0]
+    assert (warning["cause"], warning["switch"]) == ("holder_dead", "fabric+holder0")

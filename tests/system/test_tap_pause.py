@@ -278,3 +278,18 @@ def test_port_keeps_no_namespace_alive_to_which_its_device_has_moved(make_fabric
             time.sleep(1.5)
             assert fabric.query("status")["hosts"][0]["is_connected"]
         wait_until(lambda: not fabric.query("status")["hosts"][0]["is_connected"])
+
+
+def test_lowest_descriptor_limit_for_tap_ports_permits_a_handover(make_fabric) -> None:
+    fabric = make_fabric()
+    fabric.generate(pods=1, tors_per_pod=1, aggs_per_pod=1, spines_per_plane=1, hosts_per_rack=2)
+    limit = 64
+    for hosts in (["0"], ["0", "1"]):
+        fabric.start(prefix=("prlimit", f"--nofile={limit}:{limit}"))
+        error = fabric.run("netns", "add", *hosts, expected_status=3).stderr
+        limit = int(error.split(" needs ")[1].split()[0])
+        fabric.run("down")
+    fabric.start(prefix=("prlimit", f"--nofile={limit}:{limit}"))
+    _, address = add_namespaces(fabric, 0, 1)
+    fabric.run("restart", "tor-0-0")
+    ping(fabric, 0, address)

@@ -100,6 +100,14 @@ void WaitForHolders(const fs::path& directory) {
   }
 }
 
+std::vector<std::string> ListDeadHolders(const fs::path& directory) {
+  std::vector<std::string> names;
+  for (size_t index = 0; index < kHolderCount; ++index) {
+    if (!GetHolderProcess(directory, index).IsAlive()) names.push_back(GetHolderName(index));
+  }
+  return names;
+}
+
 void StopHolders(const fs::path& directory) {
   const fs::path permit_path = directory / kPermitFileName;
   const FileDescriptor permit(open(permit_path.c_str(), O_RDONLY | O_CLOEXEC));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 #include <vector>
 
 #include "base/units.h"
@@ -19,6 +20,8 @@ inline constexpr const char* kHolderOption = "--holder";
 void CreateHolders(const std::filesystem::path& directory);
 // Throws OperationError unless both take requests in time.
 void WaitForHolders(const std::filesystem::path& directory);
+// Returns the name of each holder that is not alive.
+std::vector<std::string> ListDeadHolders(const std::filesystem::path& directory);
 // When it returns, both have exited, and none can start again.
 void StopHolders(const std::filesystem::path& directory);
 

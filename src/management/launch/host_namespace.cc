@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <net/if.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -22,6 +23,7 @@
 #include "management/launch/host_identity.h"
 #include "management/launch/host_routes.h"
 #include "management/launch/iproute.h"
+#include "management/launch/machine.h"
 #include "management/launch/port_changes.h"
 
 namespace suvi {
@@ -176,6 +178,29 @@ bool IsNamespaceReused(const TapRecord& record) {
 SwitchConfig ReadTorConfig(const Fabric& fabric, RackId rack) {
   return ParseSwitchConfigJson(
       ReadTextFile(fabric.directory() / GetConfigFileName(fabric.topology().switches[rack].name)));
+}
+
+// Throws OperationError if the running ToR could not hand over with a TAP device for `host`.
+void RequireTapDescriptors(const Fabric& fabric, HostIndex host) {
+  const Topology& topology = fabric.topology();
+  const RackId rack = GetLocalHost(fabric, host).rack;
+  const TopologySwitch& tor = topology.switches[rack];
+  size_t tap_port_count = 0;
+  for (size_t port = 0; port < tor.host_ports.size(); ++port) {
+    const HostIndex other =
+        topology.addresses.GetHostIndex({rack, static_cast<HostPortIndex>(port)});
+    tap_port_count += other == host || ReadTapRecord(fabric.directory(), other) ? 1 : 0;
+  }
+  const size_t required_count = CountSwitchDescriptors(tor, tap_port_count);
+  const pid_t pid = fabric.GetProcessStatus(rack).pid;
+  rlimit limit{};
+  if (pid > 0 && prlimit(pid, RLIMIT_NOFILE, nullptr, &limit) == 0 &&
+      limit.rlim_cur < required_count) {
+    throw OperationError(
+        fmt::format("{} needs {} open files for {} TAP ports, but its limit is {}; raise it with "
+                    "`ulimit -n` before `suvi up`",
+                    tor.name, required_count, tap_port_count, limit.rlim_cur));
+  }
 }
 
 // Creates and configures whatever the namespace of `record` lacks.
@@ -404,6 +429,7 @@ void FinishDeviceRemoval(const Fabric& fabric, HostLocation location, const TapR
 }
 
 void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptions& options) {
+  RequireTapDescriptors(fabric, host);
   RunWithRestoredRecord(fabric, host, [&] { CreateOrRepairNamespace(fabric, host, options); });
 }
 

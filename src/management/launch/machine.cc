@@ -14,6 +14,7 @@
 #include "daemon/control/control_server.h"
 #include "daemon/holder/holder_protocol.h"
 #include "daemon/io/socket_calls.h"
+#include "daemon/io/tap_queue_layout.h"
 #include "management/topology/resolve.h"
 
 namespace suvi {
@@ -28,9 +29,12 @@ constexpr size_t kTemporaryDescriptorCount = 3;
 // `down` needs no more.
 constexpr size_t kBaseDescriptorCount =
     kPermanentDescriptorCount + kTemporaryDescriptorCount + ControlServer::kMaxConnectionCount;
-// A listener and its connection, and either the duplicates that a handover sends, or what replaces
-// them: the next connection, or a TAP device and its statistics file.
-constexpr size_t kDescriptorsPerHostPort = 4;
+// A listener and its connection, and either the duplicates that a handover sends, or the next
+// connection.
+constexpr size_t kDescriptorsPerStreamPort = 4;
+// The queues and the frame counter, their duplicates in a handover, an epoll instance, four netlink
+// sockets and two namespaces.
+constexpr size_t kDescriptorsPerTapPort = 2 * (kTapQueueCount + 1) + 7;
 constexpr int kMinMtu = SizeDiscovery::kMinSize + kUnderlayHeaderSize;
 
 // Without a usable route, it warns and returns the largest MTU: the route may return, and the link
@@ -77,13 +81,19 @@ std::vector<SwitchId> SelectLocalSwitches(const Topology& topology,
   return switches;
 }
 
+size_t CountSwitchDescriptors(const TopologySwitch& node, size_t tap_port_count) {
+  return kBaseDescriptorCount + node.links.size() + (node.host_ports.empty() ? 0 : kHolderCount) +
+         kDescriptorsPerStreamPort * (node.host_ports.size() - tap_port_count) +
+         kDescriptorsPerTapPort * tap_port_count;
+}
+
 size_t CountRequiredDescriptors(const Topology& topology, std::span<const SwitchId> switches) {
   size_t required_count = 0;
   for (const SwitchId id : switches) {
     const TopologySwitch& node = topology.switches[id];
-    required_count = std::max(required_count, kBaseDescriptorCount + node.links.size() +
-                                                  (node.host_ports.empty() ? 0 : kHolderCount) +
-                                                  kDescriptorsPerHostPort * node.host_ports.size());
+    const size_t tap_port_count =
+        std::ranges::count_if(node.host_ports, [](const auto& port) { return port.is_tap; });
+    required_count = std::max(required_count, CountSwitchDescriptors(node, tap_port_count));
   }
   return required_count;
 }

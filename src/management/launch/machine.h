@@ -14,7 +14,8 @@ namespace suvi {
 std::vector<SwitchId> SelectLocalSwitches(const Topology& topology,
                                           std::optional<Ipv4Address> machine);
 
-// Returns the most descriptors that one of `switches` keeps open.
+// Both return the most descriptors that a switch keeps open. The second counts only `taps` devices.
+size_t CountSwitchDescriptors(const TopologySwitch& node, size_t tap_port_count);
 size_t CountRequiredDescriptors(const Topology& topology, std::span<const SwitchId> switches);
 // Raises this process's descriptor limit, which switches inherit, to the hard limit. Throws
 // OperationError if that is below `required_count`.
