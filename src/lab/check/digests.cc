@@ -15,9 +15,10 @@ uint64_t HashFields(Fields... fields) {
 
 uint64_t HashFlow(const FlowTable& flows, FlowIndex index) {
   const Flow& flow = flows[index];
+  // An unmarked flow hashes as it does in results before 0.5.0.
   return HashFields(flow.source, flow.destination, flow.size_bytes, flow.start.count(),
-                    std::llround(flow.rate_bps), flow.packet_bytes, flow.burst_packets,
-                    flows.GetDependencies(index).size());
+                    std::llround(flow.rate_bps), flow.packet_bytes,
+                    flow.dscp << 16 | flow.burst_packets, flows.GetDependencies(index).size());
 }
 
 uint64_t HashOutcome(const FlowResult& flow) {
@@ -62,6 +63,10 @@ uint64_t ComputeRowDigest(std::span<const FlowResult> flows, std::string_view fl
     const size_t id_size = flow_ids.find('\0');
     sum += HashFields(HashOutcome(flow), XXH3_64bits(flow_ids.data(), id_size), flow.sent_packets,
                       flow.ideal_time.count(), flow.first_send.count(), flow.last_send.count());
+    // Results before 0.5.0 have only unmarked flows of the default class.
+    if (flow.dscp != 0 || flow.traffic_class != kDefaultClass) {
+      sum += HashFields(HashOutcome(flow), flow.dscp, flow.traffic_class);
+    }
     flow_ids.remove_prefix(id_size + 1);
   }
   return sum | 1;

@@ -9,13 +9,18 @@
 namespace suvi {
 namespace {
 
-// Summarizes `get_value` of the completed flows.
+constexpr ClassSet kAllClasses = (1U << kTrafficClassCount) - 1;
+
+// Summarizes `get_value` of the completed flows in `classes`.
 template <typename Getter>
-DistributionStatistics SummarizeFlows(std::span<const FlowResult> flows, Getter get_value) {
+DistributionStatistics SummarizeFlows(std::span<const FlowResult> flows, Getter get_value,
+                                      ClassSet classes = kAllClasses) {
   std::vector<double> values;
   values.reserve(flows.size());
   for (const FlowResult& flow : flows) {
-    if (flow.is_completed()) values.push_back(get_value(flow));
+    if (flow.is_completed() && (classes & GetClassBit(flow.traffic_class)) != 0) {
+      values.push_back(get_value(flow));
+    }
   }
   if (values.empty()) return {};
   return {.mean = std::accumulate(values.begin(), values.end(), 0.0) /
@@ -76,6 +81,25 @@ FlowStatistics ComputeFlowStatistics(std::span<const FlowResult> flows) {
     statistics.slowdown = SummarizeFlows(flows, get_slowdown);
   };
   RunInParallel(flows.size(), {summarize_times, summarize_slowdowns});
+
+  for (const FlowResult& flow : flows) {
+    ClassStatistics& entry = statistics.classes[flow.traffic_class];
+    ++entry.flow_count;
+    if (!flow.is_completed()) continue;
+    ++entry.completed_count;
+    entry.completed_bytes += flow.size_bytes;
+    entry.last_finish = std::max(entry.last_finish, flow.finish);
+  }
+  for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+    ClassStatistics& entry = statistics.classes[index];
+    if (entry.flow_count == flows.size()) {
+      entry.completion_seconds = statistics.completion_seconds;
+      entry.slowdown = statistics.slowdown;
+    } else if (entry.completed_count > 0) {
+      entry.completion_seconds = SummarizeFlows(flows, get_seconds, GetClassBit(index));
+      entry.slowdown = SummarizeFlows(flows, get_slowdown, GetClassBit(index));
+    }
+  }
   return statistics;
 }
 

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "base/traffic_class.h"
 #include "lab/workload/host_records.h"
 
 namespace suvi {
@@ -28,6 +29,8 @@ struct FlowResult {
   HostIndex destination = 0;
   // Only written to flows.csv, and not read from it.
   FlowState state = FlowState::kNotStarted;
+  uint8_t dscp = 0;
+  TrafficClass traffic_class = kDefaultClass;
   // An index into RunResult::jobs.
   JobIndex job = kNoJob;
 };
@@ -41,6 +44,16 @@ struct DistributionStatistics {
   double max = 0;
 };
 
+struct ClassStatistics {
+  size_t flow_count = 0;
+  size_t completed_count = 0;
+  uint64_t completed_bytes = 0;
+  // kNoTime if no flow completed.
+  Duration last_finish = kNoTime;
+  DistributionStatistics completion_seconds;
+  DistributionStatistics slowdown;
+};
+
 struct FlowStatistics {
   size_t completed_count = 0;
   // The most flows, at one instant, between start and finish; and between first and last send.
@@ -48,6 +61,7 @@ struct FlowStatistics {
   size_t peak_sending_count = 0;
   DistributionStatistics completion_seconds;
   DistributionStatistics slowdown;
+  PerClass<ClassStatistics> classes;
 };
 
 FlowStatistics ComputeFlowStatistics(std::span<const FlowResult> flows);

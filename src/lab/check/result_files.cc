@@ -15,6 +15,7 @@
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
+#include "base/text.h"
 #include "base/text_file.h"
 #include "lab/check/digests.h"
 #include "lab/check/evidence_json.h"
@@ -27,7 +28,7 @@ namespace {
 
 constexpr std::string_view kFlowsHeader =
     "flow_id,start_s,finish_s,fct_s,ideal_fct_s,slowdown,src_host,dst_host,size_bytes,job,status,"
-    "first_send_s,last_send_s,sent_packets\n";
+    "first_send_s,last_send_s,sent_packets,dscp,class\n";
 constexpr auto kFlowStateNames =
     std::to_array<std::string_view>({"not_started", "interrupted", "completed", "incomplete"});
 
@@ -60,7 +61,8 @@ void AppendRow(const FlowResult& result, const FlowTable& flows, fmt::memory_buf
                  kFlowStateNames[static_cast<size_t>(result.state)]);
   AppendTime(result.first_send, row);
   AppendTime(result.last_send, row);
-  fmt::format_to(fmt::appender(row), FMT_COMPILE("{}\n"), result.sent_packets);
+  fmt::format_to(fmt::appender(row), FMT_COMPILE("{},{},{}\n"), result.sent_packets, result.dscp,
+                 kTrafficClassNames[result.traffic_class]);
 }
 
 void WriteFlows(const RunResult& result, const FlowTable& flows, std::ostream& file) {
@@ -107,7 +109,9 @@ bool ReadFlows(const std::filesystem::path& path, RunResult& result) {
     kLastSend,
     kCompletionTime,
     kStatus,
-    kJob
+    kJob,
+    kDscp,
+    kClass
   };
   constexpr auto kColumns = std::to_array<CsvColumn>({{"flow_id", true},
                                                       {"src_host", true},
@@ -121,7 +125,9 @@ bool ReadFlows(const std::filesystem::path& path, RunResult& result) {
                                                       {"last_send_s"},
                                                       {"fct_s"},
                                                       {"status"},
-                                                      {"job"}});
+                                                      {"job"},
+                                                      {"dscp"},
+                                                      {"class"}});
   const size_t last_host = result.evidence.topology.addresses.host_count() - 1;
   absl::flat_hash_map<std::string_view, JobIndex> jobs;
   for (const JobResult& job : result.jobs) jobs.try_emplace(job.name, &job - result.jobs.data());
@@ -141,6 +147,15 @@ bool ReadFlows(const std::filesystem::path& path, RunResult& result) {
     result.flow_ids.append(row.GetText(kId)).push_back('\0');
     FlowResult& flow = result.flows.back();
     if (const auto job = jobs.find(row.GetText(kJob)); job != jobs.end()) flow.job = job->second;
+    if (row.HasValue(kDscp)) flow.dscp = row.GetInteger(kDscp, 0, kMaxFlowDscp);
+    if (row.HasValue(kClass)) {
+      const auto* name = std::ranges::find(kTrafficClassNames, row.GetText(kClass));
+      if (name == kTrafficClassNames.end()) {
+        throw InputError(fmt::format("class is {}; expected one of {}", Quote(row.GetText(kClass)),
+                                     fmt::join(kTrafficClassNames, ", ")));
+      }
+      flow.traffic_class = name - kTrafficClassNames.begin();
+    }
     is_consistent &=
         get_time(kCompletionTime) == (flow.is_completed() ? flow.GetCompletionTime() : kNoTime) &&
         (row.GetText(kStatus) == "completed") == flow.is_completed();

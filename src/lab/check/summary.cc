@@ -66,6 +66,16 @@ void AddFlows(const RunResult& result, Json& summary) {
                       {"cancelled", result.evidence.hosts.cancelled_flow_count}};
   summary["fct_s"] = ToJson(statistics.completion_seconds);
   summary["slowdown"] = ToJson(statistics.slowdown);
+  for (size_t index = 0; index < kTrafficClassCount; ++index) {
+    const ClassStatistics& entry = statistics.classes[index];
+    summary["classes"][std::string(kTrafficClassNames[index])] = {
+        {"flows", entry.flow_count},
+        {"completed", entry.completed_count},
+        {"completed_bytes", entry.completed_bytes},
+        {"last_finish_s", ToJson(entry.last_finish)},
+        {"fct_s", ToJson(entry.completion_seconds)},
+        {"slowdown", ToJson(entry.slowdown)}};
+  }
   summary["jobs"] = Json::array();
   for (const JobResult& job : result.jobs) {
     summary["jobs"].push_back({{"name", job.name},

@@ -82,6 +82,23 @@ void AddCompletionRows(const Json& summary, std::vector<SummaryRow>& rows) {
   }
 }
 
+// A run whose flows all have the default class has no figures in these rows.
+void AddClassRows(const Json& summary, std::vector<SummaryRow>& rows) {
+  const bool has_classes = summary["classes"]["default"]["flows"] != summary["flows"]["total"];
+  for (const auto& [name, entry] : summary["classes"].items()) {
+    const bool has_flows = has_classes && entry["flows"] != 0;
+    const bool has_times = has_classes && entry["completed"] != 0;
+    const auto add_row = [&, prefix = name](std::string_view label, bool has_value,
+                                            std::string value) {
+      rows.push_back({fmt::format("{}: {}", prefix, label), has_value ? std::move(value) : "-"});
+    };
+    add_row("completed", has_flows, entry["completed"].dump() + " of " + entry["flows"].dump());
+    add_row("time, p99", has_times, FormatSeconds(entry["fct_s"]["p99"]));
+    add_row("slowdown, p99", has_times,
+            fmt::format("{:.2f}", entry["slowdown"]["p99"].get<double>()));
+  }
+}
+
 std::string FormatModel(const Json& summary) {
   if (summary["model"].is_null()) return "-";
   const Json& core_count = summary["simulated_cores"];
@@ -205,6 +222,7 @@ void AddMachineNotes(const Json& summary, std::vector<std::string>& notes) {
 std::vector<SummaryRow> FormatSummaryRows(const Json& summary) {
   std::vector<SummaryRow> rows;
   AddCompletionRows(summary, rows);
+  AddClassRows(summary, rows);
   AddFabricRows(summary, rows);
   return rows;
 }

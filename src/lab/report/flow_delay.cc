@@ -167,7 +167,8 @@ WaitLocator DelayAnalyzer::CreateNoticeLocator(const FlowResult& flow, Interval 
   };
   return CreateLocator(
       flow.destination, flow.source,
-      FrameCodec::GetNoticeHash(get_address(flow.destination), get_address(flow.source)), interval);
+      FrameCodec::GetNoticeHash(get_address(flow.destination), get_address(flow.source), flow.dscp),
+      interval);
 }
 
 SourceLoad DelayAnalyzer::MeasureSourceLoad(const FlowResult& flow) const {

@@ -135,8 +135,7 @@ void DependencyTracker::ApplyRemoteEvent(EventIndex event, bool is_cancelled, Du
 void DependencyTracker::Publish(uint32_t machine, EventIndex event, NoticeQueue& output) {
   std::vector<EventIndex>& log = peers_[machine].log;
   if (!log.empty() && log.back() == event) return;
-  output.push_back(
-      {NoticeKind::kEvent, DrawHost(machine), event, static_cast<uint32_t>(log.size())});
+  output.Add({NoticeKind::kEvent, DrawHost(machine), event, static_cast<uint32_t>(log.size())});
   log.push_back(event);
 }
 
@@ -165,7 +164,7 @@ void DependencyTracker::ReportBacklog(Duration now, NoticeQueue& output) {
   earliest_silence_time_ = std::max(earliest_silence_time_, now);
   for (uint32_t machine = 0; machine < peers_.size(); ++machine) {
     if (machine != placement_.local_machine && !placement_.active_hosts[machine].empty()) {
-      output.push_back({NoticeKind::kBacklog, DrawHost(machine)});
+      output.Add({NoticeKind::kBacklog, DrawHost(machine)});
     }
   }
 }
@@ -185,9 +184,9 @@ void DependencyTracker::HandleNotice(const Notice& notice, Duration now, NoticeQ
   } else if (notice.kind == NoticeKind::kPoll) {
     const size_t end = std::min(peer.log.size(), notice.value + kMaxEntriesPerPoll);
     for (uint32_t entry = notice.value; entry < end; ++entry) {
-      output.push_back({NoticeKind::kEvent, notice.peer, peer.log[entry], entry});
+      output.Add({NoticeKind::kEvent, notice.peer, peer.log[entry], entry});
     }
-    output.push_back({NoticeKind::kPollReply, notice.peer});
+    output.Add({NoticeKind::kPollReply, notice.peer});
   } else if (notice.kind == NoticeKind::kBacklog) {
     earliest_silence_time_ = std::max(earliest_silence_time_, now);
   }
@@ -222,10 +221,11 @@ void DependencyTracker::PollMachines(HostIndex host, uint64_t round_index, Durat
 
 void DependencyTracker::SendPoll(HostIndex host, uint32_t machine, NoticeQueue& output) {
   Peer& peer = peers_[machine];
-  output.push_back({NoticeKind::kPoll, DrawHost(machine), 0, peer.contiguous_count});
+  const HostIndex polled_host = DrawHost(machine);
+  output.Add({NoticeKind::kPoll, polled_host, 0, peer.contiguous_count});
   auto& polls = peer.unanswered_polls;
   if (polls.size() == kMaxRecordedPollCount) polls.erase(polls.begin() + kMaxRecordedPollCount / 2);
-  polls.emplace_back(host, output.back().peer);
+  polls.emplace_back(host, polled_host);
 }
 
 Duration DependencyTracker::GetHeldTime(const Peer& peer, Duration now) const {

@@ -21,11 +21,9 @@
 #include "base/random.h"
 #include "lab/workload/custody_reader.h"
 #include "lab/workload/earliest_ends.h"
-#include "lab/workload/host_frames.h"
+#include "lab/workload/notice_queue.h"
 
 namespace suvi {
-
-using NoticeQueue = std::deque<Notice>;
 
 struct HostPlacement {
   [[nodiscard]] bool IsLocal(HostIndex host) const { return host_machines[host] == local_machine; }

@@ -18,6 +18,7 @@ enum Column : uint8_t {
   kJob,
   kAfter,
   kBurstPackets,
+  kDscp,
 };
 inline constexpr auto kColumns = std::to_array<CsvColumn>({{"flow_id", true},
                                                            {"start_s", true},
@@ -28,6 +29,7 @@ inline constexpr auto kColumns = std::to_array<CsvColumn>({{"flow_id", true},
                                                            {"packet_bytes"},
                                                            {"job"},
                                                            {"after"},
-                                                           {"burst_packets"}});
+                                                           {"burst_packets"},
+                                                           {"dscp"}});
 
 }  // namespace suvi::flow_file

@@ -1,7 +1,5 @@
 #include <fmt/compile.h>
 
-#include <algorithm>
-
 #include "base/errors.h"
 #include "lab/workload/flow_columns.h"
 #include "lab/workload/flow_file.h"
@@ -11,7 +9,7 @@ namespace {
 
 constexpr size_t kWriteBufferSize = 1 << 16;
 
-void AppendRow(const FlowTable& flows, FlowIndex index, bool has_burst_column, std::string& text) {
+void AppendRow(const FlowTable& flows, FlowIndex index, size_t column_count, std::string& text) {
   constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
   const Flow& flow = flows[index];
   const auto append_integer = [&text](uint64_t value) {
@@ -49,26 +47,38 @@ void AppendRow(const FlowTable& flows, FlowIndex index, bool has_burst_column, s
   // A leading '@' is this format's own syntax, so other readers must find it unescaped.
   const bool is_plain = after.starts_with('@') && after.find_first_of(",\"(") == std::string::npos;
   if (!after.empty()) text += is_plain ? after : EscapeCsvField(after);
-  if (has_burst_column) {
+  if (column_count > flow_file::kBurstPackets) {
     text += ',';
     if (flow.burst_packets != 1) append_integer(flow.burst_packets);
   }
+  if (column_count > flow_file::kDscp) {
+    text += ',';
+    if (flow.dscp != 0) append_integer(flow.dscp);
+  }
   text += '\n';
+}
+
+// The last columns are left out if no flow uses them.
+size_t CountColumns(const FlowTable& flows) {
+  size_t column_count = flow_file::kBurstPackets;
+  for (const Flow& flow : flows.flows()) {
+    if (flow.dscp != 0) return flow_file::kDscp + 1;
+    if (flow.burst_packets != 1) column_count = flow_file::kBurstPackets + 1;
+  }
+  return column_count;
 }
 
 }  // namespace
 
 void WriteFlowFile(const FlowTable& flows, std::ostream& output) {
-  const bool has_burst_column =
-      std::ranges::any_of(flows.flows(), [](const Flow& flow) { return flow.burst_packets != 1; });
+  const size_t column_count = CountColumns(flows);
   std::string text;
-  for (const CsvColumn& column :
-       std::span(flow_file::kColumns).first(flow_file::kBurstPackets + has_burst_column)) {
+  for (const CsvColumn& column : std::span(flow_file::kColumns).first(column_count)) {
     text.append(column.name).push_back(',');
   }
   text.back() = '\n';
   for (FlowIndex flow = 0; flow < flows.size() && output; ++flow) {
-    AppendRow(flows, flow, has_burst_column, text);
+    AppendRow(flows, flow, column_count, text);
     if (text.size() >= kWriteBufferSize) {
       output << text;
       text.clear();

@@ -42,13 +42,12 @@ void FlowReceiver::HandleData(const DataPacket& packet, Duration now) {
   }
 
   ++state.record.received_packets;
-  if (IsComplete(packet.flow))
-    notices_.push_back({NoticeKind::kCompleted, flow.source, packet.flow});
+  if (IsComplete(packet.flow)) notices_.Add({NoticeKind::kCompleted, flow.source, packet.flow});
 }
 
 void FlowReceiver::AnswerQuery(FlowIndex flow) {
-  notices_.push_back({IsComplete(flow) ? NoticeKind::kCompleted : NoticeKind::kIncomplete,
-                      context_.flows[flow].source, flow, 1});
+  notices_.Add({IsComplete(flow) ? NoticeKind::kCompleted : NoticeKind::kIncomplete,
+                context_.flows[flow].source, flow, 1});
 }
 
 void FlowReceiver::RecordGap(const DataPacket& packet, Duration now) {

@@ -19,7 +19,8 @@ FlowSender::FlowSender(TrafficContext& context, HostIndex host, NoticeQueue& not
     : context_(context),
       host_(host),
       shared_state_(context.shared_states[host]),
-      notices_(notices) {
+      notices_(notices),
+      requests_(context.codec, host) {
   const std::vector<FlowIndex> flows = std::move(context.independent_flows[host]);
   start_times_.reserve(flows.size());
   long_timers_.Reserve(flows.size());
@@ -46,8 +47,9 @@ void FlowSender::ActivateFlows(Duration now) {
   if (shared_state_.has_released_flows) TakeReleasedFlows();
   const auto activate_flow = [&](const Timer& timer) {
     PrefetchObject(context_.flows[timer.second]);
-    GetRecord(timer.second).state = FlowState::kStarted;
-    ready_flows_.push_back(timer.second);
+    SenderRecord& record = GetRecord(timer.second);
+    record.state = FlowState::kStarted;
+    ready_flows_.Push(record.traffic_class, timer.second);
   };
   for (; !start_times_.empty() && start_times_.back().first <= now; start_times_.pop_back()) {
     GetRecord(start_times_.back().second).scheduled_start = start_times_.back().first;
@@ -61,9 +63,8 @@ void FlowSender::ActivateFlows(Duration now) {
   }
 }
 
-size_t FlowSender::WriteFrame(Duration now, MutableBytes buffer) {
-  const FlowIndex flow = ready_flows_.front();
-  ready_flows_.pop_front();
+size_t FlowSender::WriteFrame(TrafficClass traffic_class, Duration now, MutableBytes buffer) {
+  const FlowIndex flow = ready_flows_.Pop(traffic_class);
   const Flow& row = context_.flows[flow];
   SenderRecord& record = GetRecord(flow);
   const size_t frame_size = context_.codec.WriteData(flow, record.sent_packets,
@@ -72,7 +73,7 @@ size_t FlowSender::WriteFrame(Duration now, MutableBytes buffer) {
   context_.records.host_loads[host_].sent.AddBytes(now, frame_size);
   if (record.sent_packets++ == 0) record.first_send = now;
   record.last_send = write_time_ = now;
-  data_credit_ -= std::min(data_credit_, 1U);
+  if (data_credits_[traffic_class] > 0) --data_credits_[traffic_class];
 
   if (uint64_t{record.sent_packets} * row.packet_bytes >= row.size_bytes) {
     awaited_outcomes_.push_back({now + context_.query_interval, flow, 0});
@@ -80,7 +81,7 @@ size_t FlowSender::WriteFrame(Duration now, MutableBytes buffer) {
              due > now) {
     (due - now < context_.query_interval ? short_timers_ : long_timers_).emplace(due, flow);
   } else {
-    ready_flows_.push_back(flow);
+    ready_flows_.Push(traffic_class, flow);
   }
   return frame_size;
 }
@@ -119,7 +120,7 @@ bool FlowSender::TrySendQuery(FlowIndex flow, Duration now) {
   if (liveness.query_credit == 0) return false;
   --liveness.query_credit;
   ++liveness.queued_query_count;
-  requests_.push_back({NoticeKind::kQuery, destination, flow});
+  requests_.Add({NoticeKind::kQuery, destination, flow});
   return true;
 }
 
@@ -150,7 +151,7 @@ bool FlowSender::CheckLiveness(FlowIndex flow, Duration now) {
       !liveness.has_queued_ping) {
     liveness.has_queued_ping = true;
     liveness.last_ping_time = now;
-    requests_.push_back({NoticeKind::kPing, destination});
+    requests_.Add({NoticeKind::kPing, destination});
   }
   return true;
 }
@@ -179,11 +180,13 @@ void FlowSender::HandleNotice(const Notice& notice, Duration now) {
   DiscardEndedOutcomes();
 }
 
-std::optional<Notice> FlowSender::PollRequest(Duration now) {
-  if (requests_.empty() || (has_ready_flow() && data_credit_ > 0)) return std::nullopt;
-  const Notice request = requests_.front();
-  requests_.pop_front();
-  data_credit_ = kDataFramesPerRequest;
+std::optional<Notice> FlowSender::PollRequest(TrafficClass traffic_class, Duration now) {
+  if (!requests_.HasWaiting(traffic_class) ||
+      (ready_flows_.HasWaiting(traffic_class) && data_credits_[traffic_class] > 0)) {
+    return std::nullopt;
+  }
+  const Notice request = requests_.Pop(traffic_class);
+  data_credits_[traffic_class] = kDataFramesPerRequest;
   write_time_ = now;
   Liveness& liveness = destinations_[request.peer];
   if (request.kind == NoticeKind::kQuery) {
@@ -222,8 +225,9 @@ void FlowSender::DiscardEndedOutcomes() {
 }
 
 void FlowSender::AbandonReadyFlows(Duration now) {
-  for (const FlowIndex flow : ready_flows_) EndFlow(flow, FlowState::kIncomplete, now);
-  ready_flows_.clear();
+  while (ready_classes() != 0) {
+    EndFlow(ready_flows_.Pop(std::countr_zero(ready_classes())), FlowState::kIncomplete, now);
+  }
 }
 
 Duration FlowSender::GetDeadline() const {
@@ -243,7 +247,6 @@ void FlowSender::PrefetchQueues() const {
   if (!short_timers_.empty()) PrefetchObject(short_timers_.top());
   if (!long_timers_.empty()) PrefetchObject(long_timers_.top());
   if (!awaited_outcomes_.empty()) PrefetchObject(awaited_outcomes_.front());
-  PrefetchLine(std::to_address(ready_flows_.begin()));
 }
 
 void FlowSender::PrefetchDueFlows(Duration now) const {

@@ -1,4 +1,4 @@
-// Sends one host's flows, round-robin by packet, and learns their outcomes.
+// Sends one host's flows, round-robin by packet within each class, and learns their outcomes.
 //
 // The destination reports a complete flow. If that notice is overdue, the sender sends a query on
 // the flow's own 5-tuple: the fabric delivers it after all of the data that it delivers at all, so
@@ -29,13 +29,13 @@ class FlowSender {
   // Takes a notice of kind kCompleted, kIncomplete or kPong.
   void HandleNotice(const Notice& notice, Duration now);
 
-  [[nodiscard]] bool has_request() const { return !requests_.empty(); }
-  // Returns the next request, unless a data frame goes first.
-  std::optional<Notice> PollRequest(Duration now);
+  [[nodiscard]] ClassSet request_classes() const { return requests_.waiting(); }
+  // Returns the next request of `traffic_class`, unless a data frame goes first.
+  std::optional<Notice> PollRequest(TrafficClass traffic_class, Duration now);
 
-  [[nodiscard]] bool has_ready_flow() const { return !ready_flows_.empty(); }
-  // Requires has_ready_flow. Returns the frame's size.
-  size_t WriteFrame(Duration now, MutableBytes buffer);
+  [[nodiscard]] ClassSet ready_classes() const { return ready_flows_.waiting(); }
+  // `traffic_class` must be in ready_classes. Returns the frame's size.
+  size_t WriteFrame(TrafficClass traffic_class, Duration now, MutableBytes buffer);
   // Ends the ready flows as incomplete.
   void AbandonReadyFlows(Duration now);
   // Returns when ActivateFlows or HandleOverdueFlows next has work, or Duration::max().
@@ -101,10 +101,10 @@ class FlowSender {
   // to a few fast flows, whose timers have a heap of their own that fits in a few cache lines.
   TimerQueue short_timers_;
   TimerQueue long_timers_;
-  std::deque<FlowIndex> ready_flows_;
+  ClassQueues<FlowIndex> ready_flows_;
   NoticeQueue requests_;
   // Data frames that go before the next request, if any are ready.
-  uint32_t data_credit_ = 0;
+  PerClass<uint8_t> data_credits_ = {};
   // When the port last took a frame of this sender.
   Duration write_time_{};
   // In order of deadline, because all use the same interval.

@@ -1,4 +1,4 @@
-// The flows of one run, with their jobs and dependencies. It takes about 60 bytes for each flow.
+// The flows of one run, with their jobs and dependencies. It takes about 70 bytes for each flow.
 #pragma once
 
 #include <algorithm>
@@ -20,6 +20,7 @@ using JobIndex = uint32_t;
 inline constexpr JobIndex kNoJob = std::numeric_limits<JobIndex>::max();
 inline constexpr size_t kMaxFlowCount = 100'000'000;
 inline constexpr uint16_t kDefaultPacketBytes = 1400;
+inline constexpr uint8_t kMaxFlowDscp = 63;
 // IPv4 and UDP headers.
 inline constexpr size_t kPacketHeaderBytes = 28;
 // Ethernet, IPv4 and UDP headers. Host links carry these and the payload, without padding.
@@ -58,6 +59,8 @@ struct Flow {
   uint16_t packet_bytes = kDefaultPacketBytes;
   // A flow with a rate sends this many packets back to back.
   uint16_t burst_packets = 1;
+  // Of its packets, queries and completion notice.
+  uint8_t dscp = 0;
 };
 
 // One entry of the `after` column.

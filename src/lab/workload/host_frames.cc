@@ -37,7 +37,8 @@ constexpr uint32_t kFirstFlowPort = 1024;
 constexpr uint64_t kFlowPortCount = 65536 - kFirstFlowPort;
 constexpr uint64_t kPortPairCount = kFlowPortCount * kFlowPortCount;
 constexpr uint32_t kNoticePort = kFirstFlowPort - 1;
-constexpr uint32_t kNoticePorts = kNoticePort << 16 | kNoticePort;
+
+constexpr uint32_t GetNoticePorts(uint8_t dscp) { return kNoticePort << 16 | (kNoticePort - dscp); }
 
 // Payloads are slices of one table that stays in the L1 cache; this many slices differ.
 constexpr size_t kPatternCount = 8192;
@@ -58,6 +59,8 @@ void Store32(uint8_t* data, uint32_t value) {
   value = htonl(value);
   std::memcpy(data, &value, sizeof(value));
 }
+
+uint8_t GetDscp(Bytes packet) { return packet[1] >> 2; }
 
 // RFC 1071. The result is zero for a header whose checksum field is correct.
 uint16_t ComputeIpChecksum(const uint8_t* header) {
@@ -97,6 +100,9 @@ FrameCodec::FrameCodec(const AddressPlan& addresses, const FlowTable& flows, uin
   run_key_ = random();
   port_offset_ = random() % kPortPairCount;
   for (uint8_t& byte : patterns_) byte = random();
+  const auto highest_flow = std::ranges::min_element(
+      flows.flows(), {}, [](const Flow& flow) { return GetDefaultTrafficClass(flow.dscp); });
+  if (flows.size() > 0) signal_dscp_ = highest_flow->dscp;
   for (size_t rack = 0; rack < addresses.rack_count(); ++rack) {
     for (size_t port = 0; port < addresses.GetHostCount(rack); ++port) {
       const HostLocation location{static_cast<RackId>(rack), static_cast<HostPortIndex>(port)};
@@ -116,8 +122,21 @@ uint32_t FrameCodec::GetFlowHash(FlowIndex flow) const {
                    static_cast<uint16_t>(ports >> 16), static_cast<uint16_t>(ports), IPPROTO_UDP});
 }
 
-uint32_t FrameCodec::GetNoticeHash(Ipv4Address source, Ipv4Address destination) {
-  return HashFlow({source, destination, kNoticePort, kNoticePort, IPPROTO_UDP});
+uint32_t FrameCodec::GetNoticeHash(Ipv4Address source, Ipv4Address destination, uint8_t dscp) {
+  return HashFlow(
+      {source, destination, kNoticePort, static_cast<uint16_t>(GetNoticePorts(dscp)), IPPROTO_UDP});
+}
+
+TrafficClass FrameCodec::GetFlowClass(FlowIndex flow) const {
+  return GetDefaultTrafficClass(flows_[flow].dscp);
+}
+
+uint8_t FrameCodec::GetNoticeDscp(const Notice& notice) const {
+  return notice.kind <= NoticeKind::kIncomplete ? flows_[notice.subject].dscp : signal_dscp_;
+}
+
+TrafficClass FrameCodec::GetNoticeClass(HostIndex /*source*/, const Notice& notice) const {
+  return GetDefaultTrafficClass(GetNoticeDscp(notice));
 }
 
 std::optional<FlowIndex> FrameCodec::FindFlow(uint32_t ports) const {
@@ -144,13 +163,13 @@ const uint8_t* FrameCodec::GetPattern(const DataPacket& packet) const {
 }
 
 size_t FrameCodec::WriteHeaders(HostIndex source, HostIndex destination, uint32_t ports,
-                                uint16_t identification, size_t payload_size,
+                                uint8_t dscp, uint16_t identification, size_t payload_size,
                                 uint8_t* frame) const {
   constexpr uint16_t kDontFragment = 0x4000;
   constexpr uint16_t kTtlAndProtocol = 64 << 8 | IPPROTO_UDP;
   WriteEthernet(AddressPlan::GetGatewayMac(hosts_[source].rack), source, kIpType, frame);
   uint8_t* packet = frame + kEthernetBytes;
-  Store16(packet, kVersionAndLength << 8);
+  Store16(packet, kVersionAndLength << 8 | dscp << 2);
   Store16(packet + kTotalLengthOffset, kPacketHeaderBytes + payload_size);
   Store16(packet + kIdentificationOffset, identification);
   Store16(packet + kFragmentOffset, kDontFragment);
@@ -177,12 +196,14 @@ size_t FrameCodec::WriteData(FlowIndex flow, uint32_t sequence, uint32_t send_ti
   payload[0] = high_bits;
   if (size > 1) payload[1] = high_bits >> 8;
   if (packet.send_time_us) Store32(payload + kSequenceBytes, send_time_us);
-  return WriteHeaders(row.source, row.destination, GetPorts(flow), sequence, size, buffer.data());
+  return WriteHeaders(row.source, row.destination, GetPorts(flow), row.dscp, sequence, size,
+                      buffer.data());
 }
 
 size_t FrameCodec::WriteNotice(HostIndex source, const Notice& notice, MutableBytes buffer) const {
+  const uint8_t dscp = GetNoticeDscp(notice);
   if (notice.kind == NoticeKind::kQuery) {
-    return WriteHeaders(source, notice.peer, GetPorts(notice.subject), 0, 0, buffer.data());
+    return WriteHeaders(source, notice.peer, GetPorts(notice.subject), dscp, 0, 0, buffer.data());
   }
   uint8_t* payload = &buffer[kFrameHeaderBytes];
   Store32(payload, run_key_);
@@ -190,8 +211,8 @@ size_t FrameCodec::WriteNotice(HostIndex source, const Notice& notice, MutableBy
   Store32(payload + 8, notice.value);
   Store16(payload + 12, static_cast<uint16_t>(notice.kind));
   Store16(payload + 14, ComputeNoticeCheck(notice));
-  return WriteHeaders(source, notice.peer, kNoticePorts, ComputeNoticeCheck(notice), kNoticeBytes,
-                      buffer.data());
+  return WriteHeaders(source, notice.peer, GetNoticePorts(dscp), dscp, ComputeNoticeCheck(notice),
+                      kNoticeBytes, buffer.data());
 }
 
 size_t FrameCodec::WriteArp(HostIndex source, const std::optional<ArpRequest>& request,
@@ -232,8 +253,8 @@ ReceivedFrame FrameCodec::Parse(HostIndex receiver, Bytes frame) const {
                                                      : UnusableFrame::kForeign;
   }
   packet = packet.first(total_length);
-  return Load32(&packet[kPortsOffset]) == kNoticePorts ? ParseNotice(receiver, packet)
-                                                       : ParseFlowPacket(receiver, packet);
+  return Load16(&packet[kPortsOffset]) == kNoticePort ? ParseNotice(receiver, packet)
+                                                      : ParseFlowPacket(receiver, packet);
 }
 
 ReceivedFrame FrameCodec::ParseArp(HostIndex receiver, Bytes packet) const {
@@ -258,6 +279,7 @@ ReceivedFrame FrameCodec::ParseNotice(HostIndex receiver, Bytes packet) const {
                       Load32(&payload[4]), Load32(&payload[8])};
   if (notice.kind == NoticeKind::kQuery || kind > static_cast<uint16_t>(NoticeKind::kBacklog) ||
       Load16(&payload[14]) != ComputeNoticeCheck(notice) || !HasIntactUdpHeader(packet) ||
+      Load32(&packet[kPortsOffset]) != GetNoticePorts(GetDscp(packet)) ||
       Load32(&packet[kDestinationOffset]) != hosts_[receiver].address) {
     return UnusableFrame::kCorrupted;
   }
@@ -273,7 +295,7 @@ ReceivedFrame FrameCodec::ParseFlowPacket(HostIndex receiver, Bytes packet) cons
       Load32(&packet[kDestinationOffset]) != hosts_[row.destination].address) {
     return UnusableFrame::kForeign;
   }
-  if (row.destination != receiver) return UnusableFrame::kCorrupted;
+  if (row.destination != receiver || GetDscp(packet) != row.dscp) return UnusableFrame::kCorrupted;
   if (packet.size() == kPacketHeaderBytes && HasIntactUdpHeader(packet)) {
     return Notice{NoticeKind::kQuery, row.source, flow};
   }

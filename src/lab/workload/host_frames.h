@@ -8,7 +8,8 @@
 //
 // The pattern depends on run, flow, sequence and send time. An empty payload is a query.
 //
-// Notice: both ports are kNoticePort, and the IP identification repeats the check.
+// Notice: the source port is kNoticePort, and the destination port is lower by the DSCP, because a
+// 5-tuple stays in order across classes. The IP identification repeats the check.
 //
 //   | run tag (4) | subject (4) | value (4) | kind (2) | check (2) |
 #pragma once
@@ -16,6 +17,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/traffic_class.h"
 #include "core/config/address_plan.h"
 #include "lab/workload/flow_table.h"
 
@@ -59,7 +61,7 @@ enum class UnusableFrame : uint8_t {
   kNotIp,
   kFromGateway,  // An ICMP error or a request of `suvi ping`, which no ToR counts as delivered.
   kForeign,      // An IP packet of another run or program.
-  kCorrupted,    // A bad IP header, a bad notice, or a packet for another host.
+  kCorrupted,    // A bad IP header, a changed DSCP, a bad notice, or a packet for another host.
 };
 
 using ReceivedFrame = std::variant<DataPacket, Notice, ArpRequest, UnusableFrame>;
@@ -89,7 +91,11 @@ class FrameCodec {
 
   // These two return the HashFlow of a flow's packets, and of the notices between two hosts.
   [[nodiscard]] uint32_t GetFlowHash(FlowIndex flow) const;
-  static uint32_t GetNoticeHash(Ipv4Address source, Ipv4Address destination);
+  static uint32_t GetNoticeHash(Ipv4Address source, Ipv4Address destination, uint8_t dscp);
+
+  // These two return the class that the fabric assigns to a flow's packets, and to a notice.
+  [[nodiscard]] TrafficClass GetFlowClass(FlowIndex flow) const;
+  [[nodiscard]] TrafficClass GetNoticeClass(HostIndex source, const Notice& notice) const;
 
   // The source port is in the high half. It is that of flow 0 plus `flow`, modulo 1,024.
   [[nodiscard]] uint32_t GetPorts(FlowIndex flow) const;
@@ -101,8 +107,9 @@ class FrameCodec {
     RackId rack;
   };
 
-  size_t WriteHeaders(HostIndex source, HostIndex destination, uint32_t ports,
+  size_t WriteHeaders(HostIndex source, HostIndex destination, uint32_t ports, uint8_t dscp,
                       uint16_t identification, size_t payload_size, uint8_t* frame) const;
+  [[nodiscard]] uint8_t GetNoticeDscp(const Notice& notice) const;
   [[nodiscard]] std::optional<FlowIndex> FindFlow(uint32_t ports) const;
   [[nodiscard]] uint16_t GetSequenceMask(FlowIndex flow) const;
   [[nodiscard]] const uint8_t* GetPattern(const DataPacket& packet) const;
@@ -115,6 +122,8 @@ class FrameCodec {
   const FlowTable& flows_;
   uint64_t run_key_;
   uint64_t port_offset_;
+  // Of a flow in the highest class. Notices that belong to no flow carry it.
+  uint8_t signal_dscp_ = 0;
   std::vector<Host> hosts_;
   std::vector<uint8_t> patterns_;
 };

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/switch_counters.h"
+#include "base/traffic_class.h"
 #include "lab/workload/byte_series.h"
 #include "lab/workload/flow_table.h"
 
@@ -32,6 +33,7 @@ struct SenderRecord {
   Duration finish = kNoTime;
   uint32_t sent_packets = 0;
   FlowState state = FlowState::kNotStarted;
+  TrafficClass traffic_class = kDefaultClass;
 };
 
 // Kept by a flow's destination host. Trivially copyable.

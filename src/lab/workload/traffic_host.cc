@@ -10,8 +10,8 @@
 
 namespace suvi {
 
-// Owns the host link: ARP goes first, then notices, then the sender's frames, all paced at the
-// link's rate. Times count from the start of the run.
+// Owns the host link: ARP goes first, then the class that ClassScheduler selects, and in it notices
+// before the sender's frames, all paced at the link's rate. Times count from the start of the run.
 class TrafficHost::Implementation {
  public:
   Implementation(TrafficContext& context, HostIndex index)
@@ -22,6 +22,7 @@ class TrafficHost::Implementation {
             context.options.lead_batch_count * context.topology.settings.batch_interval.value(),
             link_rate_.GetTransferTime(context.options.lead_size) + kMinLeadTime)),
         bucket_arrivals_(context.records.bucket_arrivals[context.codec.GetRack(index)]),
+        notices_(context.codec, index),
         sender_(context, index, notices_),
         receiver_(context, index, notices_) {
     const HostPlacement& placement = context.placement;
@@ -89,9 +90,9 @@ class TrafficHost::Implementation {
   }
 
   void HandleTimers(Duration now) {
-    const bool was_idle = !sender_.has_ready_flow();
+    const bool was_idle = sender_.ready_classes() == 0;
     sender_.ActivateFlows(now);
-    if (sender_.has_ready_flow()) {
+    if (sender_.ready_classes() != 0) {
       // An idle link earns no credit, not even since a flow was due: the ToR serializes a frame
       // from when it reads it, so the excess would stay queued there for as long as the flow lasts.
       if (was_idle) link_clock_.AdvanceTo(TimePoint(now));
@@ -130,7 +131,7 @@ class TrafficHost::Implementation {
       return HasFrame() ? std::min(deadline, GetSendTime()) : deadline;
     }
     // HandleTimers has yet to note that the port is blocked.
-    if (sender_.has_ready_flow() && blocked_since_ == Duration::max()) {
+    if (sender_.ready_classes() != 0 && blocked_since_ == Duration::max()) {
       return std::min(deadline, GetLinkFreeTime() + context_.query_interval);
     }
     return deadline;
@@ -148,9 +149,12 @@ class TrafficHost::Implementation {
     bucket_arrivals_[GetFlowBucket(packet)] += GetPacketWeight(packet);
   }
 
+  [[nodiscard]] ClassSet GetWaitingClasses() const {
+    return notices_.waiting() | sender_.ready_classes() | sender_.request_classes();
+  }
+
   [[nodiscard]] bool HasFrame() const {
-    return must_announce_ || arp_request_ || !notices_.empty() || sender_.has_ready_flow() ||
-           sender_.has_request();
+    return must_announce_ || arp_request_ || GetWaitingClasses() != 0;
   }
 
   [[nodiscard]] Duration GetLinkFreeTime() const {
@@ -162,7 +166,7 @@ class TrafficHost::Implementation {
   // A connected port that takes nothing may be backpressure, as long as any data still arrives or
   // its ToR holds packets.
   [[nodiscard]] Duration GetAbandonTime() const {
-    if (!sender_.has_ready_flow() || blocked_since_ == Duration::max()) return Duration::max();
+    if (sender_.ready_classes() == 0 || blocked_since_ == Duration::max()) return Duration::max();
     const Duration last_progress_time =
         is_connected_ && !is_port_dead_
             ? context_.tracker.ExtendByCustody(
@@ -176,19 +180,24 @@ class TrafficHost::Implementation {
       return context_.codec.WriteArp(index_, std::exchange(arp_request_, std::nullopt), buffer);
     }
     ++totals_.sent_packets;
-    if (notices_.empty()) {
-      const std::optional<Notice> request = sender_.PollRequest(now);
-      if (!request) return sender_.WriteFrame(now, buffer);
-      notices_.push_back(*request);
-    }
-    ++totals_.sent_notices;
-    if (notices_.front().kind >= NoticeKind::kEvent) {
-      context_.records.notified_racks[context_.codec.GetRack(index_)].insert(
-          context_.codec.GetRack(notices_.front().peer));
-    }
-    const size_t frame_size = context_.codec.WriteNotice(index_, notices_.front(), buffer);
-    notices_.pop_front();
+    const ClassSet waiting = GetWaitingClasses();
+    const TrafficClass traffic_class = scheduler_.Select(waiting);
+    const size_t frame_size = WritePacket(traffic_class, now, buffer);
+    scheduler_.Charge(traffic_class, frame_size, waiting, kDefaultMinimumShares);
     return frame_size;
+  }
+
+  size_t WritePacket(TrafficClass traffic_class, Duration now, MutableBytes buffer) {
+    const std::optional<Notice> notice = notices_.HasWaiting(traffic_class)
+                                             ? notices_.Pop(traffic_class)
+                                             : sender_.PollRequest(traffic_class, now);
+    if (!notice) return sender_.WriteFrame(traffic_class, now, buffer);
+    ++totals_.sent_notices;
+    if (notice->kind >= NoticeKind::kEvent) {
+      context_.records.notified_racks[context_.codec.GetRack(index_)].insert(
+          context_.codec.GetRack(notice->peer));
+    }
+    return context_.codec.WriteNotice(index_, *notice, buffer);
   }
 
   // Senders and notices wait behind a backlog for any time, and only its receiver sees that it
@@ -221,7 +230,7 @@ class TrafficHost::Implementation {
         receiver_.AnswerQuery(notice.subject);
         break;
       case NoticeKind::kPing:
-        notices_.push_back({NoticeKind::kPong, notice.peer});
+        notices_.Add({NoticeKind::kPong, notice.peer});
         break;
       case NoticeKind::kCompleted:
       case NoticeKind::kIncomplete:
@@ -248,6 +257,7 @@ class TrafficHost::Implementation {
   NoticeQueue notices_;
   FlowSender sender_;
   FlowReceiver receiver_;
+  ClassScheduler scheduler_;
   HostTotals totals_;
 
   bool is_connected_ = false;

@@ -128,6 +128,7 @@ TrafficSession::TrafficSession(const Topology& topology, const FlowTable& flows,
     const HostIndex source = flows[flow].source;
     if (!placement.IsLocal(source)) continue;
     ++local_flow_count_;
+    context_->records.senders[flow].traffic_class = context_->codec.GetFlowClass(flow);
     if (flows.GetDependencies(flow).empty()) context_->independent_flows[source].push_back(flow);
   }
   for (HostIndex host = 0; host < hosts_.size(); ++host) {

@@ -27,6 +27,21 @@ TEST(FlowFile, WritesWhatItReads) {
   EXPECT_EQ(FormatFlows(ParseRows(rows)), std::string(kFlowHeader) + rows);
 }
 
+TEST(FlowFile, ReadsDscpNumbersAndNamesAndWritesNumbers) {
+  const auto parse_dscp = [](const std::string& text) {
+    return ParseFlowFile("flow_id,start_s,src_host,dst_host,size_bytes,DSCP\na,0,0,1,1," + text,
+                         "flows.csv");
+  };
+  for (const auto& [text, dscp] : std::vector<std::pair<std::string, int>>{
+           {"", 0}, {"63", 63}, {"26.0", 26}, {"af31", 26}, {"CS1", 8}, {"EF", 46}, {"LE", 1}}) {
+    EXPECT_EQ(parse_dscp(text)[0].dscp, dscp) << text;
+    EXPECT_EQ(ParseFlowFile(FormatFlows(parse_dscp(text)), "flows.csv")[0].dscp, dscp) << text;
+  }
+  for (const std::string text : {"64", "-1", "AF51", "AF14", "CS8", "bulk"}) {
+    EXPECT_THAT([&] { parse_dscp(text); }, ThrowsInputError("flows.csv:2: dscp")) << text;
+  }
+}
+
 TEST(FlowFile, ReadsASpreadsheetExportLikeACleanFile) {
   const FlowTable flows = ParseFlowFile(
       "My flows\r\n\r\nSRC_HOST;Dst_Host;flow_id;start_s;size_bytes\r\n1;2;a;0,5;100\r\n;;;;\r\n",

@@ -37,6 +37,20 @@ TEST(TrafficHost, TakesTurnsPacketByPacket) {
               kToleranceSeconds);
 }
 
+TEST(TrafficHost, AHigherClassGoesFirstAndLeavesTheMinimumShare) {
+  IdealNetwork network(ParseMarkedRows("bulk,0,0,40,14000000,CS1\nstep,0.1,0,41,1400000,AF31\n"));
+  std::map<std::pair<HostIndex, int>, int> counts;
+  network.on_send = [&](Packet& packet) { ++counts[{packet.source, packet.frame[15] >> 2}]; };
+  const HostRecords records = network.Run();
+  EXPECT_NEAR(ToSeconds(records.senders[1].finish),
+              0.1 + 1000 / 0.98 * kFrameSeconds + kRoundTripSeconds, 3 * kToleranceSeconds);
+  EXPECT_NEAR(ToSeconds(records.senders[0].finish), 11000 * kFrameSeconds + kRoundTripSeconds,
+              kToleranceSeconds);
+  // Each completion notice has its flow's DSCP.
+  EXPECT_EQ(counts,
+            (decltype(counts){{{0, 8}, 10000}, {{0, 26}, 1000}, {{40, 8}, 1}, {{41, 26}, 1}}));
+}
+
 TEST(TrafficHost, FollowsTheFlowsRateAndRecordsTheLoad) {
   // 100 packets at intervals of 10 ms, so 5 in each bin of 50 ms.
   const HostRecords records = IdealNetwork(ParseRows("a,0,0,40,100000,800000,1000,,,\n")).Run();

@@ -23,6 +23,11 @@ inline FlowTable ParseRows(const std::string& rows) {
   return ParseFlowFile(std::string(kFlowHeader) + rows, "flows.csv");
 }
 
+// The columns are flow_id, start_s, src_host, dst_host, size_bytes and dscp.
+inline FlowTable ParseMarkedRows(const std::string& rows) {
+  return ParseFlowFile("flow_id,start_s,src_host,dst_host,size_bytes,dscp\n" + rows, "flows.csv");
+}
+
 inline std::string FormatFlows(const FlowTable& flows) {
   std::ostringstream text;
   WriteFlowFile(flows, text);
