@@ -147,7 +147,7 @@ bool ReadFlows(const std::filesystem::path& path, RunResult& result) {
     result.flow_ids.append(row.GetText(kId)).push_back('\0');
     FlowResult& flow = result.flows.back();
     if (const auto job = jobs.find(row.GetText(kJob)); job != jobs.end()) flow.job = job->second;
-    if (row.HasValue(kDscp)) flow.dscp = row.GetInteger(kDscp, 0, kMaxFlowDscp);
+    if (row.HasValue(kDscp)) flow.dscp = row.GetInteger(kDscp, 0, kDscpCount - 1);
     if (row.HasValue(kClass)) {
       const auto* name = std::ranges::find(kTrafficClassNames, row.GetText(kClass));
       if (name == kTrafficClassNames.end()) {

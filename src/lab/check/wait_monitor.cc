@@ -135,7 +135,7 @@ void IdentifyFlows(const FlowTable& flows, Evidence& evidence) {
   absl::flat_hash_map<uint32_t, absl::InlinedVector<FlowIndex, 2>> candidates;
   candidates.reserve(std::min(spans.size(), flows.size()));
   for (const WaitSpan& span : spans) candidates.try_emplace(span.flow_key);
-  const FrameCodec codec(evidence.topology.addresses, flows, evidence.info.run_id);
+  const FrameCodec codec(evidence.topology, flows, evidence.info.run_id);
   for (FlowIndex flow = 0; flow < flows.size(); ++flow) {
     const auto entry = candidates.find(codec.GetFlowHash(flow));
     if (entry != candidates.end()) entry->second.push_back(flow);

@@ -32,24 +32,14 @@ void CheckAgainstTopology(const Flow& flow, const Topology& topology) {
   }
 }
 
-// Accepts a number, or a name of the IANA registry in any letter case.
-uint8_t ParseDscp(const CsvRow& row) {
-  const std::string name = ToLower(row.GetText(kDscp));
-  if (name.front() < 'a' || name.front() > 'z') return row.GetInteger(kDscp, 0, kMaxFlowDscp);
-  const auto has_digit = [&](size_t index, char minimum, char maximum) {
-    return name[index] >= minimum && name[index] <= maximum;
-  };
-  if (name == "le") return 1;
-  if (name == "ef") return 46;
-  if (name.size() == 3 && name.starts_with("cs") && has_digit(2, '0', '7')) {
-    return 8 * (name[2] - '0');
+uint8_t GetDscp(const CsvRow& row) {
+  const std::string_view text = row.GetText(kDscp);
+  if (text.front() < 'A') return row.GetInteger(kDscp, 0, kDscpCount - 1);
+  try {
+    return ParseDscp(text);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("dscp: {}", error.what()));
   }
-  if (name.size() == 4 && name.starts_with("af") && has_digit(2, '1', '4') &&
-      has_digit(3, '1', '3')) {
-    return 8 * (name[2] - '0') + 2 * (name[3] - '0');
-  }
-  throw InputError(fmt::format("dscp is {}; expected 0 to 63, LE, EF, CS0 to CS7, or AF11 to AF43",
-                               Quote(row.GetText(kDscp))));
 }
 
 Flow ParseFlow(const CsvRow& row) {
@@ -64,7 +54,7 @@ Flow ParseFlow(const CsvRow& row) {
   }
   if (row.HasValue(kBurstPackets))
     flow.burst_packets = row.GetInteger(kBurstPackets, 1, UINT16_MAX);
-  if (row.HasValue(kDscp)) flow.dscp = ParseDscp(row);
+  if (row.HasValue(kDscp)) flow.dscp = GetDscp(row);
   return flow;
 }
 

@@ -20,7 +20,6 @@ using JobIndex = uint32_t;
 inline constexpr JobIndex kNoJob = std::numeric_limits<JobIndex>::max();
 inline constexpr size_t kMaxFlowCount = 100'000'000;
 inline constexpr uint16_t kDefaultPacketBytes = 1400;
-inline constexpr uint8_t kMaxFlowDscp = 63;
 // IPv4 and UDP headers.
 inline constexpr size_t kPacketHeaderBytes = 28;
 // Ethernet, IPv4 and UDP headers. Host links carry these and the payload, without padding.

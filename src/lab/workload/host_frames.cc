@@ -94,19 +94,22 @@ bool HasIntactUdpHeader(Bytes packet) {
 
 }  // namespace
 
-FrameCodec::FrameCodec(const AddressPlan& addresses, const FlowTable& flows, uint64_t run_id)
-    : addresses_(addresses), flows_(flows), patterns_(kPatternCount + kMaxHostMtu) {
+FrameCodec::FrameCodec(const Topology& topology, const FlowTable& flows, uint64_t run_id)
+    : addresses_(topology.addresses),
+      classes_(topology.classes),
+      flows_(flows),
+      patterns_(kPatternCount + kMaxHostMtu) {
   Random random(run_id);
   run_key_ = random();
   port_offset_ = random() % kPortPairCount;
   for (uint8_t& byte : patterns_) byte = random();
   const auto highest_flow = std::ranges::min_element(
-      flows.flows(), {}, [](const Flow& flow) { return GetDefaultTrafficClass(flow.dscp); });
+      flows.flows(), {}, [&](const Flow& flow) { return classes_.dscp_classes[flow.dscp]; });
   if (flows.size() > 0) signal_dscp_ = highest_flow->dscp;
-  for (size_t rack = 0; rack < addresses.rack_count(); ++rack) {
-    for (size_t port = 0; port < addresses.GetHostCount(rack); ++port) {
+  for (size_t rack = 0; rack < addresses_.rack_count(); ++rack) {
+    for (size_t port = 0; port < addresses_.GetHostCount(rack); ++port) {
       const HostLocation location{static_cast<RackId>(rack), static_cast<HostPortIndex>(port)};
-      hosts_.push_back({addresses.GetHostAddress(location), location.rack});
+      hosts_.push_back({addresses_.GetHostAddress(location), location.rack});
     }
   }
 }
@@ -116,10 +119,13 @@ uint32_t FrameCodec::GetPorts(FlowIndex flow) const {
   return (kFirstFlowPort + pair % kFlowPortCount) << 16 | (kFirstFlowPort + pair / kFlowPortCount);
 }
 
+FlowKey FrameCodec::MakeKey(HostIndex source, HostIndex destination, uint32_t ports) const {
+  return {hosts_[source].address, hosts_[destination].address, static_cast<uint16_t>(ports >> 16),
+          static_cast<uint16_t>(ports), IPPROTO_UDP};
+}
+
 uint32_t FrameCodec::GetFlowHash(FlowIndex flow) const {
-  const uint32_t ports = GetPorts(flow);
-  return HashFlow({hosts_[flows_[flow].source].address, hosts_[flows_[flow].destination].address,
-                   static_cast<uint16_t>(ports >> 16), static_cast<uint16_t>(ports), IPPROTO_UDP});
+  return HashFlow(MakeKey(flows_[flow].source, flows_[flow].destination, GetPorts(flow)));
 }
 
 uint32_t FrameCodec::GetNoticeHash(Ipv4Address source, Ipv4Address destination, uint8_t dscp) {
@@ -128,15 +134,18 @@ uint32_t FrameCodec::GetNoticeHash(Ipv4Address source, Ipv4Address destination, 
 }
 
 TrafficClass FrameCodec::GetFlowClass(FlowIndex flow) const {
-  return GetDefaultTrafficClass(flows_[flow].dscp);
+  const Flow& row = flows_[flow];
+  return classes_.Classify(row.dscp, MakeKey(row.source, row.destination, GetPorts(flow)));
 }
 
 uint8_t FrameCodec::GetNoticeDscp(const Notice& notice) const {
   return notice.kind <= NoticeKind::kIncomplete ? flows_[notice.subject].dscp : signal_dscp_;
 }
 
-TrafficClass FrameCodec::GetNoticeClass(HostIndex /*source*/, const Notice& notice) const {
-  return GetDefaultTrafficClass(GetNoticeDscp(notice));
+TrafficClass FrameCodec::GetNoticeClass(HostIndex source, const Notice& notice) const {
+  if (notice.kind == NoticeKind::kQuery) return GetFlowClass(notice.subject);
+  const uint8_t dscp = GetNoticeDscp(notice);
+  return classes_.Classify(dscp, MakeKey(source, notice.peer, GetNoticePorts(dscp)));
 }
 
 std::optional<FlowIndex> FrameCodec::FindFlow(uint32_t ports) const {

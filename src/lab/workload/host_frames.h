@@ -17,9 +17,8 @@
 #include <optional>
 #include <variant>
 
-#include "base/traffic_class.h"
-#include "core/config/address_plan.h"
 #include "lab/workload/flow_table.h"
+#include "management/topology/topology.h"
 
 namespace suvi {
 
@@ -74,8 +73,8 @@ constexpr uint64_t GetMaxPacketCount(uint16_t packet_bytes) {
 // Each Write function fills `buffer` from its start and returns the frame's size.
 class FrameCodec {
  public:
-  // `addresses` and `flows` must outlive the codec.
-  FrameCodec(const AddressPlan& addresses, const FlowTable& flows, uint64_t run_id);
+  // `topology` and `flows` must outlive the codec.
+  FrameCodec(const Topology& topology, const FlowTable& flows, uint64_t run_id);
 
   [[nodiscard]] size_t WriteData(FlowIndex flow, uint32_t sequence, uint32_t send_time_us,
                                  MutableBytes buffer) const;
@@ -109,6 +108,7 @@ class FrameCodec {
 
   size_t WriteHeaders(HostIndex source, HostIndex destination, uint32_t ports, uint8_t dscp,
                       uint16_t identification, size_t payload_size, uint8_t* frame) const;
+  [[nodiscard]] FlowKey MakeKey(HostIndex source, HostIndex destination, uint32_t ports) const;
   [[nodiscard]] uint8_t GetNoticeDscp(const Notice& notice) const;
   [[nodiscard]] std::optional<FlowIndex> FindFlow(uint32_t ports) const;
   [[nodiscard]] uint16_t GetSequenceMask(FlowIndex flow) const;
@@ -119,6 +119,7 @@ class FrameCodec {
   [[nodiscard]] DataPacket ParseData(FlowIndex flow, Bytes packet) const;
 
   const AddressPlan& addresses_;
+  const ClassPlan& classes_;
   const FlowTable& flows_;
   uint64_t run_key_;
   uint64_t port_offset_;

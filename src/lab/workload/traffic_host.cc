@@ -183,7 +183,7 @@ class TrafficHost::Implementation {
     const ClassSet waiting = GetWaitingClasses();
     const TrafficClass traffic_class = scheduler_.Select(waiting);
     const size_t frame_size = WritePacket(traffic_class, now, buffer);
-    scheduler_.Charge(traffic_class, frame_size, waiting, kDefaultMinimumShares);
+    scheduler_.Charge(traffic_class, frame_size, waiting, context_.topology.classes.minimum_shares);
     return frame_size;
   }
 

@@ -94,7 +94,7 @@ TrafficContext::TrafficContext(const Topology& fabric_topology, const FlowTable&
       flows(flow_table),
       options(std::move(traffic_options)),
       placement(PlaceHosts(topology.addresses, flows, options)),
-      codec(topology.addresses, flows, options.run_id),
+      codec(topology, flows, options.run_id),
       query_interval(GetQueryInterval(topology.settings)),
       max_hold_timeout(topology.settings.hold_timeout),
       custody(topology, options.find_custody_status, options.start_time),

@@ -154,7 +154,7 @@ TEST_F(SummaryTest, EvidenceSurvivesItsFile) {
   const RunResult written = run.Finish();
   RunResult read = ParseEvidenceJson(FormatEvidenceJson(written));
   read.flows = written.flows;
-  read.verdicts = JudgePromises(read.evidence);
+  read.Evaluate();
   EXPECT_EQ(BuildSummary(read), BuildSummary(written));
 }
 

@@ -32,7 +32,7 @@ HostRecords RunWithSilentHosts(Duration release_time, Duration& elapsed,
   IdealNetwork network(ParseRows(rows));
   const Topology topology = MakeSmallTopology();
   const FlowTable flows = ParseRows(rows);
-  const FrameCodec codec(topology.addresses, flows, TrafficOptions().run_id);
+  const FrameCodec codec(topology, flows, TrafficOptions().run_id);
   Duration request_time{};
   struct AcceptedPacket {
     HostIndex destination;

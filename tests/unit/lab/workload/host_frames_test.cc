@@ -30,7 +30,7 @@ class HostFrames : public testing::Test {
 
   Topology topology_ = MakeSmallTopology();
   FlowTable flows_;
-  FrameCodec codec_{topology_.addresses, flows_, 1};
+  FrameCodec codec_{topology_, flows_, 1};
 };
 
 TEST_F(HostFrames, EveryPayloadSizeCarriesItsWholeSequenceNumber) {
@@ -72,7 +72,7 @@ TEST_F(HostFrames, FlowsOfOneHostPairHaveDistinctPorts) {
 }
 
 TEST_F(HostFrames, PacketsOfAnotherRunAreForeign) {
-  const FrameCodec later_run(topology_.addresses, flows_, 2);
+  const FrameCodec later_run(topology_, flows_, 2);
   std::vector<uint8_t> frame = WriteData(AddFlow(100, 1400), 0);
   EXPECT_EQ(std::get<UnusableFrame>(later_run.Parse(9, frame)), UnusableFrame::kForeign);
   frame.resize(codec_.WriteNotice(1, {NoticeKind::kCompleted, 9}, frame));
