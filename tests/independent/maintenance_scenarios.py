@@ -84,10 +84,10 @@ def run_handovers(trial):
 
 def find_launcher(fabric):
     arguments = f"--launcher\0{fabric.status['directory']}\0".encode()
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
+    for path in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
-            if path.read_bytes().endswith(arguments):
-                return path.parent.name
+            if (path / "cmdline").read_bytes().endswith(arguments):
+                return path.name
     raise ProcessLookupError("the fabric has no launcher")
 
 

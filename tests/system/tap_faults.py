@@ -21,10 +21,10 @@ def kill_holders(fabric: Fabric) -> None:
 
     def list_holders() -> list[int]:
         pids = []
-        for path in Path("/proc").glob("[0-9]*/cmdline"):
+        for path in Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(OSError, UnicodeDecodeError):
-                if path.read_text().split("\0")[1:3] == arguments:
-                    pids.append(int(path.parent.name))
+                if (path / "cmdline").read_text().split("\0")[1:3] == arguments:
+                    pids.append(int(path.name))
         return pids if len(pids) >= 2 else []
 
     # Those that an earlier call has killed return after a delay.

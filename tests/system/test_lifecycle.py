@@ -16,13 +16,13 @@ from harness import LOOPBACK_ADDRESSES, StreamClient, assert_delivery, format_se
 def list_switch_pids(directory):
     """Finds the switches of a fabric directory by their command lines, independently of suvi."""
     pids = []
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
+    for path in Path("/proc").glob("[0-9]*"):
         try:
-            arguments = path.read_bytes().split(b"\0")
+            arguments = (path / "cmdline").read_bytes().split(b"\0")
         except OSError:
             continue
         if arguments[0].endswith(b"/suvi-switch") and os.fsencode(directory) in arguments:
-            pids.append(int(path.parent.name))
+            pids.append(int(path.name))
     return pids
 
 

@@ -31,10 +31,10 @@ class Holders:
 
     def find_pid(self, index):
         arguments = f"--holder\0{self.directory}\0{index}\0".encode()
-        for path in Path("/proc").glob("[0-9]*/cmdline"):
+        for path in Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(OSError):
-                if path.read_bytes().endswith(arguments):
-                    return int(path.parent.name)
+                if (path / "cmdline").read_bytes().endswith(arguments):
+                    return int(path.name)
         return None
 
     def list_tables(self, index):
