@@ -55,6 +55,17 @@ void SetSchedulingPriority(bool preempts, int base_nice) {
   }
 }
 
+FileDescriptor CreateTimer() {
+  return FileDescriptor(CheckSystemCall(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC),
+                                        "timerfd_create"));
+}
+
+// Also clears an earlier expiration.
+void SetTimer(const FileDescriptor& timer, TimePoint time) {
+  const itimerspec setting{.it_value = ToTimespec(time.time_since_epoch())};
+  timerfd_settime(timer.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+}
+
 }  // namespace
 
 HeartbeatThread::HeartbeatThread(const SwitchConfig& config, SharedState state,
@@ -62,14 +73,14 @@ HeartbeatThread::HeartbeatThread(const SwitchConfig& config, SharedState state,
     : shared_state_(state),
       sockets_(sockets),
       heartbeat_(config, state, *this, seed, GetMonotonicTime()),
-      timer_(CheckSystemCall(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC),
-                             "timerfd_create")),
+      wake_timer_(CreateTimer()),
+      deadline_timer_(CreateTimer()),
       late_time_(heartbeat_.state().late_time.Get()),
       wake_time_(heartbeat_.GetWakeTime()),
       recovery_clock_(recovery_clock) {
   recovery_clock_->Advance(GetMonotonicTime());
   hang_detector_.RecordProgress(kNever);
-  SetTimer(wake_time_);
+  SetTimer(wake_timer_, wake_time_);
   if (state.counters().start_count.Get() == 0) {
     creation_time_ = GetMonotonicTime() + kFirstCreationDelay;
   } else {
@@ -80,7 +91,7 @@ HeartbeatThread::HeartbeatThread(const SwitchConfig& config, SharedState state,
 HeartbeatThread::~HeartbeatThread() {
   if (!thread_) return;
   is_stopping_ = true;
-  SetTimer(GetMonotonicTime());
+  SetTimer(wake_timer_, GetMonotonicTime());
   pthread_join(*thread_, nullptr);
 }
 
@@ -120,17 +131,12 @@ void HeartbeatThread::FinishBatch(TimePoint deadline) {
   const TimePoint late_time = state().late_time.Get();
   if (std::exchange(late_time_, late_time) != late_time) {
     const TimePoint wake_time = heartbeat_.GetWakeTime();
-    if (std::exchange(wake_time_, wake_time) != wake_time) SetTimer(wake_time);
+    if (std::exchange(wake_time_, wake_time) != wake_time) SetTimer(wake_timer_, wake_time);
     hang_detector_.SampleCpuTime();
   }
   const TimePoint now = GetMonotonicTime();
   hang_detector_.RecordProgress(std::max(deadline, now));
   if (creation_time_ != kNever && (now >= creation_time_ || HasCarriedData())) StartThread();
-}
-
-void HeartbeatThread::SetTimer(TimePoint time) {
-  const itimerspec setting{.it_value = ToTimespec(time.time_since_epoch())};
-  timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 
 void HeartbeatThread::Run() {
@@ -158,26 +164,25 @@ void HeartbeatThread::Run() {
 }
 
 void HeartbeatThread::Wait(TimePoint deadline) {
-  std::array<pollfd, 2> events{
-      {{timer_.get(), POLLIN}, {sockets_.heartbeat_socket().get(), POLLIN}}};
-  if (deadline == kNever) {
-    ppoll(events.data(), events.size(), nullptr, nullptr);
-  } else {
-    const timespec timeout = ToTimespec(std::max(deadline - GetMonotonicTime(), Duration::zero()));
-    ppoll(events.data(), 1, &timeout, nullptr);
-  }
+  // A timeout would not do: it does not elapse while the process is stopped or frozen.
+  if (deadline != kNever) SetTimer(deadline_timer_, deadline);
+  const FileDescriptor& source = deadline != kNever ? deadline_timer_ : sockets_.heartbeat_socket();
+  std::array<pollfd, 2> events{{{wake_timer_.get(), POLLIN}, {source.get(), POLLIN}}};
+  poll(events.data(), events.size(), /*timeout=*/-1);
   uint64_t expiration_count = 0;
   if (events[0].revents != 0)
-    std::ignore = read(timer_.get(), &expiration_count, sizeof(expiration_count));
+    std::ignore = read(wake_timer_.get(), &expiration_count, sizeof(expiration_count));
 }
 
 TimePoint HeartbeatThread::RunAgent(TimePoint now) {
   run_time_ = now;
   heartbeat_.BeginRun(now);
+  // A thread that reads more slowly than its neighbors send must still answer them.
   const size_t foreign_count =
-      sockets_.ReceiveHeartbeats([this](PortIndex port, Bytes datagram, TimePoint arrival_time) {
-        heartbeat_.HandleDatagram(port, datagram, arrival_time);
-      });
+      sockets_.ReceiveHeartbeats(now + state().probe_period.Get(),
+                                 [this](PortIndex port, Bytes datagram, TimePoint arrival_time) {
+                                   heartbeat_.HandleDatagram(port, datagram, arrival_time);
+                                 });
   if (foreign_count > 0) {
     state().ignored_datagrams[IgnoreReason::kSource].Add(foreign_count);
     state().update_count.Add();

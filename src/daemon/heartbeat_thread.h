@@ -45,11 +45,10 @@ class HeartbeatThread final : private HeartbeatOutput {
   void Run();
   // Returns the next deadline.
   TimePoint RunAgent(TimePoint now);
-  // Returns at `deadline` or at the timer, and without a deadline also on input.
+  // Returns at `deadline` or at the wake timer, and without a deadline also on input.
   void Wait(TimePoint deadline);
   // Returns the CPU time that the thread has saved.
   Duration UpdateCpuCredit(TimePoint now);
-  void SetTimer(TimePoint time);
 
   [[nodiscard]] bool IsSwitchHung() override;
   void SendHeartbeats(PortIndex port, Bytes datagrams) override {
@@ -60,7 +59,9 @@ class HeartbeatThread final : private HeartbeatOutput {
   LinkSockets& sockets_;
   EmulatedHeartbeat heartbeat_;
   HangDetector hang_detector_;
-  FileDescriptor timer_;
+  // The batches set the first, and the thread the second.
+  FileDescriptor wake_timer_;
+  FileDescriptor deadline_timer_;
   // As the batches last found them.
   TimePoint late_time_;
   TimePoint wake_time_;

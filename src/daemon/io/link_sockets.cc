@@ -330,7 +330,7 @@ void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,
   }
 }
 
-size_t LinkSockets::ReceiveHeartbeats(const DatagramHandler& handler) {
+size_t LinkSockets::ReceiveHeartbeats(TimePoint deadline, const DatagramHandler& handler) {
   constexpr size_t kSlotCount = 8;
   // Each holds the most that GRO joins.
   std::array<std::array<uint8_t, 2 * DatagramBatch::kMaxDatagramCount * kHeartbeatSize>, kSlotCount>
@@ -363,6 +363,7 @@ size_t LinkSockets::ReceiveHeartbeats(const DatagramHandler& handler) {
         ++foreign_count;
       }
     }
+    if (now >= deadline) break;
   }
   return foreign_count;
 }

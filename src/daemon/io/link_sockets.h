@@ -62,8 +62,9 @@ class LinkSockets {
 
   // One other thread may use these three, and never waits for the calls above. They count nothing.
   [[nodiscard]] const FileDescriptor& heartbeat_socket() const { return heartbeat_socket_; }
-  // Returns the number of datagrams that came from no neighbor.
-  size_t ReceiveHeartbeats(const DatagramHandler& handler);
+  // Stops after the first system call that ends past `deadline`. Returns the number of datagrams
+  // that came from no neighbor.
+  size_t ReceiveHeartbeats(TimePoint deadline, const DatagramHandler& handler);
   void SendHeartbeats(PortIndex port, Bytes datagrams);
 
  private:

@@ -100,7 +100,7 @@ TEST(LinkSocketsTest, HeartbeatsPassSocketsThatAreFull) {
     pollfd event{receiver.links.heartbeat_socket().get(), POLLIN};
     ASSERT_EQ(poll(&event, 1, 10'000), 1);
     size_t count = 0;
-    receiver.links.ReceiveHeartbeats([&](PortIndex port, Bytes bytes, TimePoint /*time*/) {
+    receiver.links.ReceiveHeartbeats(kNever, [&](PortIndex port, Bytes bytes, TimePoint /*time*/) {
       EXPECT_EQ(port, 3);
       EXPECT_TRUE(std::ranges::equal(bytes, heartbeat));
       ++count;
@@ -108,6 +108,22 @@ TEST(LinkSocketsTest, HeartbeatsPassSocketsThatAreFull) {
     EXPECT_GE(count, 1);
     EXPECT_LT(receiver.Receive()[3].size(), 2000);
   }
+}
+
+TEST(LinkSocketsTest, ReadingHeartbeatsEndsAtTheDeadlineAlthoughMoreKeepArriving) {
+  TestSwitch sender(0, 1, /*use_offload=*/false);
+  TestSwitch receiver(1, 0, /*use_offload=*/false);
+  const HeartbeatBytes heartbeat = WriteHeartbeat(3, {.timestamp = 7});
+  for (int index = 0; index < 32; ++index) sender.links.SendHeartbeats(3, heartbeat);
+  pollfd event{receiver.links.heartbeat_socket().get(), POLLIN};
+  ASSERT_EQ(poll(&event, 1, 10'000), 1);
+  size_t count = 0;
+  receiver.links.ReceiveHeartbeats(GetMonotonicTime(), [&](PortIndex, Bytes, TimePoint) {
+    sender.links.SendHeartbeats(3, heartbeat);
+    ++count;
+  });
+  EXPECT_GE(count, 1);
+  EXPECT_LT(count, 32);
 }
 
 TEST(LinkSocketsTest, KeepsOrderOfMixedSizesWithOffloadOnAndOff) {
