@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/source_permits.h"
 #include "base/topology_revision.h"
+#include "base/traffic_class.h"
 #include "base/units.h"
 
 namespace suvi {
@@ -149,6 +150,14 @@ struct DurationHistogram {
   std::array<Counter, kBucketCount> buckets;
 };
 
+// The part of LinkCounters for the records that a link schedules in one class.
+struct LinkClassCounters {
+  Counter queue_bytes;  // Gauge, without acknowledgments.
+  Counter tx_bytes;     // Of data records and requests.
+  Counter marked_packets;
+  Counter queue_full_packets;
+};
+
 // One direction of a link, kept by the switch that sends on it.
 struct LinkCounters {
   Counter is_up;           // Gauge.
@@ -175,6 +184,7 @@ struct LinkCounters {
   Counter drain_memory_periods;
   // Gauge: the far end was drained when the link was last up; see RouteTable::RecordFarDrains.
   Counter has_far_drain;
+  PerClass<LinkClassCounters> classes;
 };
 
 // One host port of a ToR. Bytes are those of Ethernet frames.

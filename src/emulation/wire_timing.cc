@@ -11,6 +11,11 @@ constexpr int kMaxLeadPeriods = 10;
 // Probes cannot wait for a link that they fill, so they reserve no wire time further ahead.
 constexpr int kMaxProbeBacklogPeriods = 64;
 
+// An index in LinkOutput::finish_times.
+size_t GetPriority(RoutedRecord record) {
+  return 2 * record.scheduling_class() + (record.is_sparse() ? 0 : 1);
+}
+
 }  // namespace
 
 WireTiming::WireTiming(const SwitchConfig& config, SharedState state)
@@ -51,6 +56,7 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits&
     if (const Rate old_rate = std::exchange(link.rate, rate); old_rate < rate) {
       const double factor = old_rate.bits_per_second() / rate.bits_per_second();
       link.schedule.ScaleRemainingTime(now, factor);
+      for (TimePoint& time : link.finish_times) time = std::min(time, link.schedule.end_time());
       held_records_.ScaleRemainingTime(port, now, factor);
     }
   }
@@ -65,15 +71,26 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits&
 void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
   LinkOutput& link = links_[port];
   const ExactDuration duration = GetLinkRate(port).GetExactTransferTime(packet.output_size);
-  const RecordType type = GetRecordType(packet.output());
+  const RoutedRecord record(packet.output());
+  const RecordType type = record.type();
+  const size_t priority = GetPriority(record);
   // A request for an acknowledgment must not overtake the copies that it asks about.
   const TimePoint ready_time = type == RecordType::kAckRequest
-                                   ? std::max(packet.ready_time, link.schedule.end_time())
+                                   ? std::max(packet.ready_time, link.finish_times[priority])
                                    : packet.ready_time;
   TimePoint finish_time = link.schedule.Reserve(ready_time, duration);
   link.scheduled_size += packet.output_size;
-  // Acknowledgments have priority: their reservation only delays later data.
-  if (type == RecordType::kAck) finish_time = ready_time + std::chrono::ceil<Duration>(duration);
+  // The reservation of a record that has priority only delays later ones.
+  if (type == RecordType::kAck) {
+    finish_time = ready_time + std::chrono::ceil<Duration>(duration);
+  } else {
+    const std::span times = link.finish_times;
+    if (times.back() > times[priority] && !config_.is_driver_ideal) {
+      finish_time = std::min(finish_time, std::max(ready_time, times[priority]) +
+                                              std::chrono::ceil<Duration>(duration));
+    }
+    for (TimePoint& time : times.subspan(priority)) time = std::max(time, finish_time);
+  }
   if (type == RecordType::kData) link.shaper.MarkInUse();
   WriteWireStamp(packet.output(), finish_time - now_);
 }

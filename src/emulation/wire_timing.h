@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <limits>
 
 #include "core/runtime/packet.h"
@@ -19,6 +20,8 @@ namespace suvi {
 // packet arrives at the later of the two totals.
 //
 // A Shaper bounds how far a link's sends may lead its schedule. The rest waits in the link's queue.
+// A real link would not have begun those records yet, so one of a higher priority passes them. They
+// keep their stamps, and the records after them pay for its time.
 //
 // A record can take longer on a very slow link than that link stays slow. So the receiver holds a
 // record whose ready time is far ahead, and shortens the wait if the rate rises.
@@ -87,6 +90,8 @@ class WireTiming {
     Duration spacing{};
     // Bytes of records that are scheduled and not yet sent.
     size_t scheduled_size = 0;
+    // For each priority, two to a class: when the last record of that or a higher one finishes.
+    std::array<TimePoint, 2 * kTrafficClassCount> finish_times = {};
   };
 
   struct HostLink {

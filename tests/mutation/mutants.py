@@ -131,7 +131,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(ROUTES, "kOverflowStartLoad = 0.78F", "kOverflowStartLoad = 9"),
     ],
     "copy_expires_in_a_standing_queue": [
-        Edit("core/link/link_queue.h", "context_.now >= discard_time_", "false"),
+        Edit("core/link/link_queue.cc", "context_.now >= queue.discard_time", "false"),
     ],
     "probe_change_is_repeated_until_acknowledged": [
         Edit(EXCHANGE, "if ((blocks_[index].version_mask >> age & 1) == 0) return false;", ""),

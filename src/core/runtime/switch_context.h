@@ -56,6 +56,8 @@ struct SwitchContext {
   WaitReporter waits{config.id};
   // Holds the decrypted payload of the datagram that a link is reading.
   std::vector<uint8_t> plaintext_buffer;
+  // The channels of this ToR that waited for room on its links after the previous batch.
+  PerClass<size_t> ready_channel_counts = {};
   // Increases by one whenever the links have measured their loads.
   uint32_t load_interval_index = 0;
 

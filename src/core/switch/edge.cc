@@ -103,6 +103,7 @@ TimePoint Edge::Poll() {
   }
   ingress_.Poll();
   were_uplinks_full_ = ingress_.ready_count() > 0;
+  context_.ready_channel_counts.fill(ingress_.ready_count());
   TimePoint deadline = DeliverFrames();
   const size_t ready_count = ingress_.ready_count();
   deadline = std::min(deadline, egress_.SendAcks());

@@ -64,6 +64,12 @@ inline HostPortIndex PeekDataHostPort(RoutedRecord record) {
   return record.bytes().size() > kQueueDelayOffset + 1 ? record.bytes()[kQueueDelayOffset + 1] : 0;
 }
 
+// Identifies the channel of a data record or a request in the whole fabric.
+inline uint64_t GetChannelKey(RoutedRecord record) {
+  return uint64_t{record.source_rack()} << 32 | uint64_t{record.destination_rack()} << 16 |
+         uint64_t{record.traffic_class()} << 8 | PeekDataHostPort(record);
+}
+
 std::optional<DataRecord> ParseDataRecord(RoutedRecord record);
 
 }  // namespace suvi

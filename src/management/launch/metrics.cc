@@ -13,7 +13,7 @@ enum class MetricKind : uint8_t { kCounter, kGauge };
 using enum MetricKind;
 
 // Visitors take (name, kind, value, description). A value is a number, a boolean, or an object with
-// one number for each reason.
+// one number for each reason or, if the name begins with "class_", for each traffic class.
 
 template <typename Reason>
 Json ConvertReasons(const ReasonCounters<Reason>& counters) {
@@ -86,6 +86,18 @@ void VisitSwitchMetrics(const Fabric& fabric, SwitchId id, const SwitchCounters&
         "Longest wait of a resequenced packet");
 }
 
+// Leaves out the classes that the link has never had, which in most fabrics is three of four.
+Json ConvertClasses(const LinkCounters& link, Counter LinkClassCounters::*counter) {
+  Json object = Json::object();
+  for (size_t index = 0; index < kTrafficClassCount; ++index) {
+    const LinkClassCounters& counters = link.classes[index];
+    if (counters.tx_bytes.Get() + counters.queue_bytes.Get() + counters.queue_full_packets.Get() >
+        0)
+      object[std::string(kTrafficClassNames[index])] = (counters.*counter).Get();
+  }
+  return object;
+}
+
 template <typename Visitor>
 void VisitLinkMetrics(const LinkEndSnapshot& end, Visitor visit) {
   const auto& [neighbor, control, wire, link] = end;
@@ -108,6 +120,15 @@ void VisitLinkMetrics(const LinkEndSnapshot& end, Visitor visit) {
   visit("marked_packets", kCounter, link.marked_packets.Get(), "Copies marked for queue delay");
   visit("queue_full_packets", kCounter, link.queue_full_packets.Get(),
         "Copies discarded because the queue was too long");
+  visit("class_queue_bytes", kGauge, ConvertClasses(link, &LinkClassCounters::queue_bytes),
+        "Bytes queued in the class");
+  visit("class_tx_bytes", kCounter, ConvertClasses(link, &LinkClassCounters::tx_bytes),
+        "Bytes of data records and requests sent in the class");
+  visit("class_marked_packets", kCounter, ConvertClasses(link, &LinkClassCounters::marked_packets),
+        "Copies of the class marked for queue delay");
+  visit("class_queue_full_packets", kCounter,
+        ConvertClasses(link, &LinkClassCounters::queue_full_packets),
+        "Copies of the class discarded because the queue was too long");
   visit("lost_datagrams", kCounter, link.lost_datagrams.Get(),
         "Datagrams that the neighbor reported missing");
   visit("underlay_mtu", kGauge, link.underlay_mtu.Get(),
@@ -160,8 +181,9 @@ class MetricFamilies {
       if (next_index_ == families_.size()) AddFamily(name, kind, description);
       Family& family = families_[next_index_++];
       if (!value.is_object()) return family.AddSample(labels, value);
+      const char* key_label = std::string_view(name).starts_with("class_") ? "class" : "reason";
       for (const auto& item : value.items()) {
-        family.AddSample(fmt::format(R"({},reason="{}")", labels, item.key()), item.value());
+        family.AddSample(fmt::format(R"({},{}="{}")", labels, key_label, item.key()), item.value());
       }
     };
   }

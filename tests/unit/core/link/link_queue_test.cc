@@ -16,17 +16,42 @@ class LinkQueueTest : public testing::Test, public TestContext, public LinkPorts
   struct SentRecord {
     RecordType type;
     uint8_t queue_delay;
+    TrafficClass traffic_class;
+    RackId source_rack;
+    bool is_sparse;
+    bool has_stall_flag;
+  };
+
+  struct Source {
+    // Rack 0 is this switch.
+    RackId rack = 1;
+    uint8_t flags_and_class = kDefaultClass;
   };
 
   [[nodiscard]] PortStatus GetPortStatus(PortIndex /*port*/) const override { return {rate_}; }
   void SendDatagrams(PortIndex /*port*/, const DatagramBatch& /*batch*/) override {}
   void ScheduleRecord(PortIndex /*port*/, Packet& packet) override {
-    sent_.push_back({GetRecordType(packet.output()), packet.output()[kQueueDelayOffset]});
+    const RoutedRecord record(packet.output());
+    sent_.push_back({record.type(), record.queue_delay(), record.scheduling_class(),
+                     record.source_rack(), record.is_sparse(), (record.flags() & kStallFlag) != 0});
   }
 
-  void Push(size_t count, RecordType type = RecordType::kData) {
-    std::array<uint8_t, kRecordSize> record{static_cast<uint8_t>(type)};
+  void Push(size_t count, RecordType type = RecordType::kData) { Push(count, Source(), type); }
+  void Push(size_t count, Source source, RecordType type = RecordType::kData) {
+    std::array<uint8_t, kRecordSize> record{};
+    ByteWriter writer(record.data());
+    WriteRoutedHeader(writer, static_cast<uint8_t>(type), 9, source.flags_and_class);
+    const size_t label_count = source.rack == 0 ? 1 : 2;
+    const size_t size =
+        AppendVisited(record.data(), kRecordSize - label_count * sizeof(SwitchLabel), source.rack);
+    if (source.rack != 0) AppendVisited(record.data(), size, 0);
     for (size_t index = 0; index < count; ++index) queue_.Push(context.pool.CopyRecord(record));
+  }
+
+  template <typename Value>
+  [[nodiscard]] size_t CountSent(Value SentRecord::*field,
+                                 std::type_identity_t<Value> value) const {
+    return std::ranges::count(sent_, value, field);
   }
 
   // Writes `count` records after `wait`.
@@ -120,29 +145,16 @@ TEST_F(LinkQueueTest, RouteChangeChecksEachRecordBeforeItIsSentAndNotTheWholeBac
   }
 }
 
-TEST_F(LinkQueueTest, StallVisitsOnlyTheRecordsSinceThePreviousOne) {
+TEST_F(LinkQueueTest, StallFlagsTheRecordsThatWaitedInItAndIsNoQueueDelay) {
   Push(10);
+  context.now += timeout_;
   queue_.HandleStall(timeout_);
-  const auto take_flags = [&] {
-    size_t flagged_count = 0;
-    PacketQueue extracted;
-    queue_.RequireCheck();
-    const auto clear_flag = [&](const Packet& packet) {
-      flagged_count += (packet.output()[0] & kStallFlag) != 0 ? 1 : 0;
-      packet.output()[0] &= ~kStallFlag;
-      return false;
-    };
-    queue_.ExtractIf(0, clear_flag, extracted);
-    return flagged_count;
-  };
-  EXPECT_EQ(take_flags(), 10);
   Push(3);
-  queue_.HandleStall(timeout_);
-  EXPECT_EQ(take_flags(), 3);
   Transmit(13);
-  Push(2);
-  queue_.HandleStall(timeout_);
-  EXPECT_EQ(take_flags(), 2);
+  ASSERT_EQ(sent_.size(), 13);
+  EXPECT_EQ(CountSent(&SentRecord::has_stall_flag, true), 10);
+  EXPECT_FALSE(sent_.back().has_stall_flag);
+  EXPECT_EQ(CountSent(&SentRecord::queue_delay, 0), 13);
 }
 
 TEST_F(LinkQueueTest, RecordCarriesItsWaitOrTheLongerBacklog) {
@@ -198,6 +210,113 @@ TEST_F(LinkQueueTest, OverflowGivesTheNextRecordTheLongestDelay) {
   Transmit(limits_.transit_buffer);
   EXPECT_EQ(sent_[0].queue_delay, UINT8_MAX);
   EXPECT_EQ(sent_[1].queue_delay, 0);
+}
+
+TEST_F(LinkQueueTest, BackloggedClassesGetTheirMinimumSharesAndTheHighestTheRest) {
+  constexpr size_t kBatchSize = 10;
+  constexpr size_t kTotalCount = 2000;
+  PerClass<size_t> pushed_counts = {};
+  while (sent_.size() < kTotalCount) {
+    for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+      const size_t count = CountSent(&SentRecord::traffic_class, index) + 2 * kBatchSize;
+      Push(count - std::exchange(pushed_counts[index], count), {.flags_and_class = index});
+    }
+    Transmit(kBatchSize);
+  }
+  ASSERT_EQ(sent_.size(), kTotalCount);
+  for (TrafficClass index = kTrainingClass; index < kTrafficClassCount; ++index) {
+    const size_t count = CountSent(&SentRecord::traffic_class, index);
+    // A class may be owed one quantum of the scheduler.
+    EXPECT_NEAR(count, kTotalCount * kDefaultMinimumShares[index] / 100, 5);
+    EXPECT_EQ(counters->links[0].classes[index].tx_bytes.Get(), count * kRecordSize);
+  }
+}
+
+TEST_F(LinkQueueTest, FullAndStandingBulkQueueNeitherDiscardsNorMarksNorDelaysAHigherClass) {
+  Push(limits_.transit_buffer + 1, {.flags_and_class = kTrainingClass | kBacklogFlag});
+  Transmit(1, 2 * timeout_);
+  Push(2, {.flags_and_class = kBulkClass});
+  context.now += 2 * timeout_;
+  sent_.clear();
+  Push(100, {.flags_and_class = kTrainingClass});
+  Transmit(100);
+  queue_.PublishByteCounts();
+
+  ASSERT_EQ(sent_.size(), 100);
+  EXPECT_EQ(CountSent(&SentRecord::traffic_class, kTrainingClass), 100);
+  EXPECT_EQ(CountSent(&SentRecord::queue_delay, 0), 100);
+  const auto& classes = counters->links[0].classes;
+  EXPECT_EQ(classes[kTrainingClass].queue_full_packets.Get(), 0);
+  EXPECT_EQ(classes[kBulkClass].queue_full_packets.Get(), 102);
+  EXPECT_EQ(classes[kBulkClass].queue_bytes.Get(), (limits_.transit_buffer - 100) * kRecordSize);
+}
+
+TEST_F(LinkQueueTest, FullHigherClassLeavesBulkAPartOfTheBuffer) {
+  Push(limits_.transit_buffer, {.flags_and_class = kControlClass});
+  Push(limits_.transit_buffer, {.flags_and_class = kBulkClass});
+  Transmit(limits_.transit_buffer);
+  EXPECT_EQ(CountSent(&SentRecord::traffic_class, kBulkClass), limits_.transit_buffer / 16);
+}
+
+TEST_F(LinkQueueTest, BackloggedChannelsGetEqualRatesWhateverTheirBacklogs) {
+  Push(1000, {.rack = 1});
+  Push(50, {.rack = 2});
+  for (int batch = 0; batch < 10; ++batch) Transmit(10);
+  EXPECT_EQ(CountSent(&SentRecord::source_rack, 2), 50);
+}
+
+TEST_F(LinkQueueTest, LightChannelPassesAFullQueueUnmarked) {
+  Push(limits_.transit_buffer + 1, {.rack = 1});
+  Transmit(1);
+  Push(2, {.rack = 1});
+  Push(1, {.rack = 2});
+  Transmit(2);
+  ASSERT_EQ(sent_[1].source_rack, 2);
+  EXPECT_LE(sent_[1].queue_delay, 1);
+  EXPECT_EQ(sent_[2].queue_delay, UINT8_MAX);
+}
+
+TEST_F(LinkQueueTest, LightChannelDoesNotHideAStandingQueue) {
+  Push(100, {.rack = 1});
+  for (int step = 0; step < 4; ++step) {
+    context.now += 2 * timeout_ / 3 + Duration(1);
+    Push(1, {.rack = 2});
+    Transmit(3);
+  }
+  EXPECT_GT(GetDiscardCount(), 80);
+  EXPECT_EQ(CountSent(&SentRecord::source_rack, 2), 4);
+}
+
+TEST_F(LinkQueueTest, LocalDataHasTheWeightOfItsChannels) {
+  context.ready_channel_counts[kDefaultClass] = 9;
+  Push(500, {.rack = 1});
+  const double budget = 20 * kRecordSize;
+  for (int batch = 0; batch < 10; ++batch) {
+    while (queue_.HasLocalCapacity(kDefaultClass, budget)) Push(1, {.rack = 0});
+    Transmit(20);
+  }
+  EXPECT_NEAR(CountSent(&SentRecord::source_rack, 1), 20, 1);
+}
+
+TEST_F(LinkQueueTest, SparseRecordsPassTheirChannelButDoNotStarveOthers) {
+  Push(100, {.rack = 1});
+  Push(1000, {.rack = 1, .flags_and_class = kDefaultClass | kSparseFlag});
+  Push(100, {.rack = 2});
+  Transmit(330);
+  EXPECT_NEAR(CountSent(&SentRecord::source_rack, 2), 10, 1);
+  EXPECT_GE(CountSent(&SentRecord::is_sparse, true), 310);
+}
+
+TEST_F(LinkQueueTest, RequestFollowsAllCopiesOfItsChannel) {
+  Push(100, {.rack = 2});
+  Push(20, {.rack = 1, .flags_and_class = kDefaultClass | kSparseFlag});
+  Transmit(1);
+  Push(3, {.rack = 1});
+  Push(1, {.rack = 1}, RecordType::kAckRequest);
+  Transmit(40);
+  const auto last = std::ranges::find(sent_.rbegin(), sent_.rend(), 1, &SentRecord::source_rack);
+  EXPECT_EQ(CountSent(&SentRecord::source_rack, 1), 24);
+  EXPECT_EQ(last->type, RecordType::kAckRequest);
 }
 
 }  // namespace

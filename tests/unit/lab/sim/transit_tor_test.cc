@@ -64,8 +64,7 @@ links: ["left:middle", "middle:right"])");
   EXPECT_LT(max_queue_size, Rate::FromBitsPerSecond(kLinkBps).GetBytesIn(10 * kProbePeriod));
 }
 
-// The local hosts may queue only up to a delay at which a transit sender's window is still large.
-TEST(KnownIssueTest, TransitSenderBesideManyLocalHostsGetsAnEqualShare) {
+TEST(TransitTorTest, TransitSenderBesideManyLocalHostsGetsAnEqualShare) {
   constexpr HostIndex kSenderCount = 60;
   const Topology topology = BuildTestGraph(R"(
 switches: [{name: left, hosts: 1}, {name: middle, hosts: 60}, {name: right, hosts: 61}]
@@ -81,7 +80,7 @@ links: ["left:middle", "middle:right"])");
   const uint64_t equal_count = fabric.CountPackets("middle:right", 300ms) / flows.size();
   const uint64_t transit_count = confirmed.Get() - old_count;
   EXPECT_GT(transit_count, equal_count / 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(transit_count, 2 * equal_count), "transit_count");
+  EXPECT_LE(transit_count, 2 * equal_count);
 }
 
 // Each channel to the rack that returns takes a turn of one packet, which lasts 0.12 probe periods.

@@ -1,0 +1,300 @@
+#include "core/link/link_queue.h"
+
+#include "core/wire/data_record.h"
+
+namespace suvi {
+namespace {
+
+using Action = ClassQueue::Action;
+
+// A short queue is checked at once, so that no record waits for a hop that it will not take.
+constexpr size_t kMinCheckedCount = 128;
+// No other class displaces the records of one that has up to this part of transit_buffer, so that
+// it can use its minimum share.
+constexpr size_t kReservedBufferDivisor = 16;
+// A flow causes its class's queue if its own is at least this part of the longest one.
+constexpr double kMinLongFlowLength = 0.5;
+constexpr size_t kMaxStallCount = 64;
+
+bool HasBudget(double budget, const DatagramWriter& writer) {
+  return static_cast<double>(writer.byte_count()) < budget;
+}
+
+bool IsData(const Packet& packet) { return RoutedRecord(packet.output()).is_data(); }
+
+bool IsOldestOfChannel(const Packet& packet) {
+  const std::optional<DataRecord> data = ParseDataRecord(RoutedRecord(packet.output()));
+  return data && data->header.sequence == data->header.base;
+}
+
+// A late switch keeps the first copies of each batch, and a retry can lose to them every time.
+// But only a channel's oldest packet lets the others be delivered.
+bool DisplacesFirstRecord(const Packet& arrival, const Packet& first) {
+  return (arrival.output()[0] & kStallFlag) != 0 && IsOldestOfChannel(arrival) && IsData(first) &&
+         !IsOldestOfChannel(first);
+}
+
+}  // namespace
+
+bool LinkQueue::HasLocalCapacity(TrafficClass traffic_class, double budget) const {
+  const Class& queue = classes_[traffic_class];
+  if (queue.local_byte_count == 0) return true;
+  if (slot_count_ >= context_.limits.transit_buffer &&
+      FindVictimClass(traffic_class) == traffic_class) {
+    return false;
+  }
+  const auto higher_size = static_cast<double>(GetByteCountUpTo(traffic_class) - queue.byte_count);
+  const double min_size = budget * context_.classes.minimum_shares[traffic_class] / 100;
+  return static_cast<double>(queue.local_byte_count) < std::max(budget - higher_size, min_size);
+}
+
+size_t LinkQueue::GetNextRetransmissionSize() const {
+  size_t size = 0;
+  ForEachWaitingClass([&](TrafficClass index) {
+    const Bytes record = classes_[index].records.front().output();
+    if ((record[0] & kRetransmissionFlag) != 0) size = std::max(size, record.size());
+  });
+  return size;
+}
+
+size_t LinkQueue::GetLargestRecordSize(double budget) {
+  size_t size = 0;
+  ForEachWaitingClass([&](TrafficClass index) {
+    double rest = budget;
+    classes_[index].records.Scan([&](const Packet& packet) {
+      if (rest <= 0) return Action::kStop;
+      size = std::max<size_t>(size, packet.output_size);
+      rest -= packet.output_size;
+      return Action::kKeep;
+    });
+  });
+  return size;
+}
+
+// A record that carries several packets takes the memory of several.
+inline size_t LinkQueue::CountSlots(const Packet& packet) const {
+  const size_t slot_size = context_.limits.host_mtu;
+  return packet.output_size < 2 * slot_size ? 1 : packet.output_size / slot_size;
+}
+
+void LinkQueue::Push(Packet* packet, TimePoint queue_time) {
+  const RoutedRecord record(packet->output());
+  if (!record.is_data()) {
+    if (control_count_ >= context_.limits.ack_buffer) return Discard(packet);
+    ++control_count_;
+  }
+  packet->queue_time = queue_time;
+  packet->route_version = route_version_;
+  byte_count_ += packet->output_size;
+  if (record.type() == RecordType::kAck) return acks_.PushBack(packet);
+
+  Class& queue = classes_[record.scheduling_class()];
+  waiting_ |= GetClassBit(record.scheduling_class());
+  queue.byte_count += packet->output_size;
+  queue.records.Push(packet);
+  if (!record.is_data()) return;
+  ++data_count_;
+  const size_t slot_count = CountSlots(*packet);
+  queue.slot_count += slot_count;
+  slot_count_ += slot_count;
+  if (record.visited_count() == 1) queue.local_byte_count += packet->output_size;
+  if (slot_count_ > context_.limits.transit_buffer) DiscardExcess(*packet);
+}
+
+inline Packet* LinkQueue::Release(Packet* packet) {
+  const RoutedRecord record(packet->output());
+  if (packet->route_version != route_version_ && unchecked_count_ > 0) --unchecked_count_;
+  byte_count_ -= packet->output_size;
+  --(record.is_data() ? data_count_ : control_count_);
+  // `route_version_` wraps around, so a record can have been missed above.
+  if (byte_count_ == 0) unchecked_count_ = 0;
+  if (record.type() == RecordType::kAck) return packet;
+
+  Class& queue = classes_[record.scheduling_class()];
+  queue.byte_count -= packet->output_size;
+  if (queue.byte_count == 0) waiting_ &= ~GetClassBit(record.scheduling_class());
+  if (!record.is_data()) return packet;
+  const size_t slot_count = CountSlots(*packet);
+  queue.slot_count -= slot_count;
+  slot_count_ -= slot_count;
+  if (record.visited_count() == 1) queue.local_byte_count -= packet->output_size;
+  return packet;
+}
+
+void LinkQueue::OrderFairly(TrafficClass traffic_class) {
+  classes_[traffic_class].records.OrderFairly(context_.ready_channel_counts[traffic_class]);
+}
+
+TrafficClass LinkQueue::FindVictimClass(TrafficClass arriving_class) const {
+  const size_t reserved_count = context_.limits.transit_buffer / kReservedBufferDivisor;
+  for (TrafficClass index = kTrafficClassCount; index-- > 0;) {
+    if (classes_[index].slot_count > reserved_count) return index;
+  }
+  return arriving_class;
+}
+
+void LinkQueue::DiscardExcess(const Packet& arrival) {
+  const TrafficClass arriving_class = RoutedRecord(arrival.output()).scheduling_class();
+  OrderFairly(arriving_class);
+  bool displaces_first = DisplacesFirstRecord(arrival, classes_[arriving_class].records.front());
+  // A queue takes one record of any size.
+  while (slot_count_ > context_.limits.transit_buffer && data_count_ > 1) {
+    const TrafficClass victim_class = FindVictimClass(arriving_class);
+    Class& queue = classes_[victim_class];
+    OrderFairly(victim_class);
+    // A slow switch fills its queue without any wait, and only a delay shrinks a window for good.
+    queue.has_overflowed = true;
+    const bool takes_first =
+        victim_class == arriving_class && std::exchange(displaces_first, false);
+    Discard(Release(takes_first ? queue.records.PopFront().packet : queue.records.PopLastData()));
+  }
+}
+
+void LinkQueue::HandleStall(Duration duration) {
+  if (waiting_ == 0) return;
+  ForEachWaitingClass([&](TrafficClass index) {
+    Class& queue = classes_[index];
+    const bool is_first_stall =
+        stalls_.empty() || queue.records.front().queue_time >= stalls_.back().end_time;
+    if (queue.discard_time != kNever && is_first_stall) queue.discard_time += duration;
+  });
+  if (stalls_.size() == kMaxStallCount) stalls_.erase(stalls_.begin());
+  stalls_.push_back({context_.now, duration});
+}
+
+inline Duration LinkQueue::MarkStall(Packet& packet) const {
+  if (stalls_.empty() || packet.queue_time >= stalls_.back().end_time) return {};
+  packet.output()[0] |= kStallFlag;
+  return std::ranges::upper_bound(stalls_, packet.queue_time, {}, &Stall::end_time)->duration;
+}
+
+void LinkQueue::ExtractIf(double budget, absl::FunctionRef<bool(Packet&)> predicate,
+                          PacketQueue& extracted) {
+  double kept_size = 0;
+  size_t kept_count = 0;
+  const auto check = [&](Packet& packet) {
+    if (unchecked_count_ == 0 || (kept_size >= budget && kept_count >= kMinCheckedCount)) {
+      return Action::kStop;
+    }
+    if (packet.route_version != route_version_) {
+      if (predicate(packet)) {
+        if (RoutedRecord(packet.output()).type() != RecordType::kAck) MarkStall(packet);
+        Release(&packet);
+        return Action::kRemove;
+      }
+      packet.route_version = route_version_;
+      --unchecked_count_;
+    }
+    kept_size += packet.output_size;
+    ++kept_count;
+    return Action::kKeep;
+  };
+  ClassQueue::ScanList(acks_, check, &extracted);
+  ForEachWaitingClass([&](TrafficClass index) {
+    kept_size = 0;
+    kept_count = 0;
+    // WriteData must find the same order.
+    if (static_cast<double>(byte_count_) > budget) OrderFairly(index);
+    classes_[index].records.Scan(check, &extracted);
+  });
+}
+
+void LinkQueue::CopyControlRecords(double budget, DatagramWriter& writer) {
+  const auto copy = [&](const Packet& packet) {
+    if (IsData(packet) || !HasBudget(budget, writer)) return Action::kStop;
+    writer.AddRecord(packet.output());
+    return Action::kKeep;
+  };
+  ClassQueue::ScanList(acks_, copy);
+  ForEachWaitingClass([&](TrafficClass index) { classes_[index].records.Scan(copy); });
+}
+
+void LinkQueue::WriteAcks(double budget, DatagramWriter& writer) {
+  while (!acks_.empty() && HasBudget(budget, writer)) writer.AddPacket(Release(acks_.PopFront()));
+}
+
+bool LinkQueue::WriteData(double budget, Rate rate, DatagramWriter& writer) {
+  if (waiting_ == 0) return false;
+  // The last record may overdraw the budget.
+  const bool is_contended =
+      HasBudget(budget, writer) && static_cast<double>(writer.byte_count() + byte_count_) >
+                                       budget + static_cast<double>(context_.limits.host_mtu);
+  // How long the records that remain after this batch will take. While the queue grows, that is
+  // longer than any record has waited, and tells the senders sooner.
+  PerClass<double> backlog_times_ns = {};
+  ForEachWaitingClass([&](TrafficClass index) {
+    if (is_contended) OrderFairly(index);
+    const double backlog = static_cast<double>(GetByteCountUpTo(index)) - budget;
+    if (backlog > 0) backlog_times_ns[index] = rate.GetExactTransferTime(backlog).count();
+  });
+  const double units_per_ns =
+      kDelayUnitsPerTarget / static_cast<double>(context_.limits.queue_target.count());
+  bool has_written_data = false;
+  while (waiting_ != 0 && HasBudget(budget, writer)) {
+    const ClassSet waiting = waiting_;
+    const TrafficClass index = scheduler_.Select(waiting);
+    Class& queue = classes_[index];
+    const auto [packet, relative_length] = queue.records.PopFront();
+    Release(packet);
+    packet->queue_time += MarkStall(*packet);
+    const Duration wait = context_.now - packet->queue_time;
+    // The last copy is sent however old it is, since the class would otherwise miss its turn.
+    if (IsStandingQueue(queue, wait, relative_length) && queue.byte_count > 0) {
+      Discard(packet);
+      continue;
+    }
+    const double wait_ns =
+        std::max(static_cast<double>(wait.count()), relative_length * backlog_times_ns[index]);
+    const uint8_t delay =
+        relative_length >= kMinLongFlowLength && std::exchange(queue.has_overflowed, false)
+            ? UINT8_MAX
+            : static_cast<uint8_t>(std::min<double>(wait_ns * units_per_ns + 0.5, UINT8_MAX));
+    uint8_t& longest_delay = packet->output()[kQueueDelayOffset];
+    longest_delay = std::max(longest_delay, delay);
+    LinkClassCounters& counters = counters_.classes[index];
+    counters.tx_bytes.Add(packet->output_size);
+    if (IsData(*packet)) {
+      has_written_data = true;
+      if (delay > kDelayUnitsPerTarget) {
+        counters_.marked_packets.Add();
+        counters.marked_packets.Add();
+      }
+    }
+    scheduler_.Charge(index, packet->output_size, waiting, context_.classes.minimum_shares);
+    // A record of an earlier batch has left the cache, and the kernel would fetch line by line.
+    if (wait > Duration::zero()) PrefetchBytes(packet->output().data(), packet->output_size);
+    writer.AddPacket(packet);
+  }
+  if (waiting_ == 0) stalls_.clear();
+  return has_written_data;
+}
+
+void LinkQueue::PublishByteCounts() {
+  counters_.queue_bytes.Set(byte_count_);
+  for (ClassSet rest = std::exchange(published_, waiting_) | waiting_; rest != 0;
+       rest &= rest - 1) {
+    const TrafficClass index = std::countr_zero(rest);
+    counters_.classes[index].queue_bytes.Set(classes_[index].byte_count);
+  }
+}
+
+// A burst may exceed queue_timeout for as long again. A light flow passes a standing queue, so its
+// short wait does not show that the queue has ended.
+inline bool LinkQueue::IsStandingQueue(Class& queue, Duration wait, double relative_length) const {
+  const Duration timeout = context_.limits.queue_timeout;
+  if (wait <= timeout) {
+    if (relative_length >= kMinLongFlowLength) queue.discard_time = kNever;
+    return false;
+  }
+  queue.discard_time = std::min(queue.discard_time, context_.now + timeout);
+  return context_.now >= queue.discard_time;
+}
+
+void LinkQueue::Discard(Packet* packet) {
+  counters_.queue_full_packets.Add();
+  counters_.classes[RoutedRecord(packet->output()).scheduling_class()].queue_full_packets.Add();
+  context_.waits.ReportDiscard(*packet, context_.now);
+  context_.Discard(packet, DiscardReason::kQueueFull);
+}
+
+}  // namespace suvi
