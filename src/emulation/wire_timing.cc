@@ -75,9 +75,12 @@ void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
   const RecordType type = record.type();
   const size_t priority = GetPriority(record);
   // A request for an acknowledgment must not overtake the copies that it asks about.
-  const TimePoint ready_time = type == RecordType::kAckRequest
-                                   ? std::max(packet.ready_time, link.finish_times[priority])
-                                   : packet.ready_time;
+  const TimePoint ready_time =
+      type == RecordType::kAckRequest
+          ? std::max(packet.ready_time, link.finish_times.back() > link.finish_times[priority]
+                                            ? link.finish_times[priority]
+                                            : link.schedule.end_time())
+          : packet.ready_time;
   TimePoint finish_time = link.schedule.Reserve(ready_time, duration);
   link.scheduled_size += packet.output_size;
   // The reservation of a record that has priority only delays later ones.

@@ -8,9 +8,6 @@
 namespace suvi {
 namespace {
 
-// A channel's sparse records get this multiple of a backlogged channel's rate. That is nearly
-// priority for a short flow, but starves no other.
-constexpr double kSparseWeight = 32;
 // No channel has this key.
 constexpr uint64_t kLocalFlowKey = UINT64_MAX;
 constexpr size_t kMinPurgedFlowCount = 16;
@@ -85,22 +82,6 @@ ClassQueue::Departure ClassQueue::PopFirstOrdered() {
   order.records.erase(order.records.begin());
   UpdateOrderedCount();
   return {packet, length >= longest_length ? 1 : length / longest_length};
-}
-
-Packet* ClassQueue::PopLastData() {
-  FairOrder& order = *order_;
-  auto last = std::prev(order.records.end());
-  // Only the last record of a flow may give its turn back, or later ones would pass a request.
-  const bool is_last = RoutedRecord(last->second->output()).is_data();
-  while (!RoutedRecord(last->second->output()).is_data()) --last;
-  const auto [start_time, packet] = *last;
-  if (is_last) {
-    FairOrder::Flow& flow = order.flows[GetFlowKey(RoutedRecord(packet->output()))];
-    flow = {std::min(flow.sparse_finish_time, start_time), start_time};
-  }
-  order.records.erase(last);
-  UpdateOrderedCount();
-  return packet;
 }
 
 void ClassQueue::Scan(Visitor visit, PacketQueue* removed) {

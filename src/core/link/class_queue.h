@@ -1,12 +1,13 @@
 // The data records and requests of one traffic class that wait for one link.
 //
-// While the link can send them all, they stay in order of arrival, sparse ones first, which costs
-// nothing. Otherwise OrderFairly applies start-time fair queuing (Goyal, Vin and Cheng, SIGCOMM
-// 1996) over their channels: each backlogged channel gets the same rate, and one that sends less
-// passes them all. A channel's records keep their order, except that a sparse one may pass others.
+// Sparse records go first, and the others in order of arrival. The channels' windows all see the
+// same delay, and so share the link equally; fair queuing among them lengthens steps, as
+// journal/link-scheduler.md shows.
 //
-// The channels that start at this ToR count as one flow, weighted by their number: their packets
-// wait in the Ingress, which gives them fair turns.
+// A ToR's own channels wait in the Ingress instead, where no transit sender sees them. So if a link
+// has both, OrderFairly applies start-time fair queuing (Goyal, Vin and Cheng, SIGCOMM 1996): each
+// transit channel is a flow, and the local ones together are a flow that is weighted by their
+// number.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -21,7 +22,7 @@ class ClassQueue {
  public:
   struct Departure {
     Packet* packet;
-    // The length of its flow's queue relative to the longest one; 1 without OrderFairly.
+    // The length of its flow's queue relative to the longest one.
     double relative_length;
   };
 
@@ -31,10 +32,12 @@ class ClassQueue {
 
   [[nodiscard]] bool empty() const { return size() == 0; }
   [[nodiscard]] size_t size() const { return ordered_count_ + sparse_.size() + others_.size(); }
+  // Some records are from before the latest OrderFairly.
+  [[nodiscard]] bool has_order() const { return ordered_count_ > 0; }
   // The queue must not be empty.
   [[nodiscard]] const Packet& front() const {
     if (ordered_count_ > 0) return GetFirstOrdered();
-    return *(sparse_.empty() ? others_ : sparse_).front();
+    return *(IsSparseNext() ? sparse_ : others_).front();
   }
 
   void Push(Packet* packet) {
@@ -46,16 +49,19 @@ class ClassQueue {
   // The queue must not be empty.
   Departure PopFront() {
     if (ordered_count_ > 0) return PopFirstOrdered();
-    return {(sparse_.empty() ? others_ : sparse_).PopFront(), 1};
+    if (!IsSparseNext()) {
+      passing_count_ = 0;
+      return {others_.PopFront(), 1};
+    }
+    passing_count_ += others_.empty() ? 0 : 1;
+    const double length = static_cast<double>(sparse_.size()) / static_cast<double>(size());
+    return {sparse_.PopFront(), length};
   }
-  // Removes the data record that would leave last, which is one of the longest flow. There must be
-  // one, and OrderFairly must have been called since the last Push.
-  Packet* PopLastData();
 
   enum class Action : uint8_t { kKeep, kRemove, kStop };
   using Visitor = absl::FunctionRef<Action(Packet&)>;
-  // Calls `visit` for the records in the order of PopFront, and does what it returns. `removed`
-  // takes those of kRemove.
+  // Calls `visit` for the records in about the order of PopFront, and does what it returns.
+  // `removed` takes those of kRemove.
   void Scan(Visitor visit, PacketQueue* removed = nullptr);
   // The same for a plain list. Returns false after kStop.
   static bool ScanList(PacketQueue& list, Visitor visit, PacketQueue* removed = nullptr);
@@ -63,11 +69,21 @@ class ClassQueue {
  private:
   struct FairOrder;
 
+  // Sparse records get up to this multiple of the others' rate. That is priority for short flows,
+  // but starves no other.
+  static constexpr uint32_t kSparseWeight = 32;
+
+  [[nodiscard]] bool IsSparseNext() const {
+    return !sparse_.empty() && (others_.empty() || passing_count_ < kSparseWeight ||
+                                sparse_.front()->queue_time <= others_.front()->queue_time);
+  }
   [[nodiscard]] const Packet& GetFirstOrdered() const;
   Departure PopFirstOrdered();
   void UpdateOrderedCount();
 
-  size_t ordered_count_ = 0;
+  uint32_t ordered_count_ = 0;
+  // The sparse records that have passed the front of others_.
+  uint32_t passing_count_ = 0;
   // The arrivals since OrderFairly.
   PacketQueue sparse_;
   PacketQueue others_;

@@ -82,6 +82,9 @@ void LinkQueue::Push(Packet* packet, TimePoint queue_time) {
   if (!record.is_data()) {
     if (control_count_ >= context_.limits.ack_buffer) return Discard(packet);
     ++control_count_;
+  } else if (slot_count_ + CountSlots(*packet) > context_.limits.transit_buffer &&
+             !MakeRoom(*packet)) {
+    return Discard(packet);
   }
   packet->queue_time = queue_time;
   packet->route_version = route_version_;
@@ -97,8 +100,11 @@ void LinkQueue::Push(Packet* packet, TimePoint queue_time) {
   const size_t slot_count = CountSlots(*packet);
   queue.slot_count += slot_count;
   slot_count_ += slot_count;
-  if (record.visited_count() == 1) queue.local_byte_count += packet->output_size;
-  if (slot_count_ > context_.limits.transit_buffer) DiscardExcess(*packet);
+  if (record.visited_count() == 1) {
+    queue.local_byte_count += packet->output_size;
+  } else {
+    ++queue.transit_count;
+  }
 }
 
 inline Packet* LinkQueue::Release(Packet* packet) {
@@ -117,37 +123,52 @@ inline Packet* LinkQueue::Release(Packet* packet) {
   const size_t slot_count = CountSlots(*packet);
   queue.slot_count -= slot_count;
   slot_count_ -= slot_count;
-  if (record.visited_count() == 1) queue.local_byte_count -= packet->output_size;
+  if (record.visited_count() == 1) {
+    queue.local_byte_count -= packet->output_size;
+  } else {
+    --queue.transit_count;
+  }
   return packet;
 }
 
 void LinkQueue::OrderFairly(TrafficClass traffic_class) {
-  classes_[traffic_class].records.OrderFairly(context_.ready_channel_counts[traffic_class]);
+  Class& queue = classes_[traffic_class];
+  if (context_.config.is_tor() && (queue.transit_count > 0 || queue.records.has_order()))
+    queue.records.OrderFairly(context_.ready_channel_counts[traffic_class]);
 }
 
 TrafficClass LinkQueue::FindVictimClass(TrafficClass arriving_class) const {
   const size_t reserved_count = context_.limits.transit_buffer / kReservedBufferDivisor;
   for (TrafficClass index = kTrafficClassCount; index-- > 0;) {
-    if (classes_[index].slot_count > reserved_count) return index;
+    // The arrival counts too.
+    if (classes_[index].slot_count + (index == arriving_class ? 1 : 0) > reserved_count)
+      return index;
   }
   return arriving_class;
 }
 
-void LinkQueue::DiscardExcess(const Packet& arrival) {
+bool LinkQueue::MakeRoom(const Packet& arrival) {
   const TrafficClass arriving_class = RoutedRecord(arrival.output()).scheduling_class();
-  OrderFairly(arriving_class);
-  bool displaces_first = DisplacesFirstRecord(arrival, classes_[arriving_class].records.front());
-  // A queue takes one record of any size.
-  while (slot_count_ > context_.limits.transit_buffer && data_count_ > 1) {
+  // An empty queue takes a record of any size.
+  while (slot_count_ + CountSlots(arrival) > context_.limits.transit_buffer && data_count_ > 0) {
     const TrafficClass victim_class = FindVictimClass(arriving_class);
     Class& queue = classes_[victim_class];
-    OrderFairly(victim_class);
     // A slow switch fills its queue without any wait, and only a delay shrinks a window for good.
     queue.has_overflowed = true;
-    const bool takes_first =
-        victim_class == arriving_class && std::exchange(displaces_first, false);
-    Discard(Release(takes_first ? queue.records.PopFront().packet : queue.records.PopLastData()));
+    if (victim_class == arriving_class &&
+        (queue.slot_count == 0 || !DisplacesFirstRecord(arrival, queue.records.front()))) {
+      return false;
+    }
+    PacketQueue victims;
+    queue.records.Scan(
+        [&](const Packet& packet) {
+          if (!victims.empty()) return Action::kStop;
+          return IsData(packet) ? Action::kRemove : Action::kKeep;
+        },
+        &victims);
+    Discard(Release(victims.PopFront()));
   }
+  return true;
 }
 
 void LinkQueue::HandleStall(Duration duration) {

@@ -81,10 +81,11 @@ class LinkQueue {
  private:
   struct Class {
     size_t byte_count = 0;
-    // Of the data records that start at this ToR.
+    // Of the data records that start at this switch, and the number of the others.
     size_t local_byte_count = 0;
+    uint32_t transit_count = 0;
     // What its data records take of transit_buffer.
-    size_t slot_count = 0;
+    uint32_t slot_count = 0;
     // kNever unless the longest flows' latest record waited longer than queue_timeout.
     TimePoint discard_time = kNever;
     ClassQueue records;
@@ -102,10 +103,12 @@ class LinkQueue {
     for (ClassSet rest = waiting_; rest != 0; rest &= rest - 1) visit(std::countr_zero(rest));
   }
   [[nodiscard]] size_t CountSlots(const Packet& packet) const;
+  // Does nothing unless this is a ToR that has transit data in the class.
   void OrderFairly(TrafficClass traffic_class);
   // The class that loses a record when one of `arriving_class` finds the buffer full.
   [[nodiscard]] TrafficClass FindVictimClass(TrafficClass arriving_class) const;
-  void DiscardExcess(const Packet& arrival);
+  // Discards other records until `arrival` fits. Returns false if that has to give way instead.
+  bool MakeRoom(const Packet& arrival);
   // Updates the counts for a packet that has left its list, and returns it.
   Packet* Release(Packet* packet);
   // Flags a record that has waited in a stall, and returns the duration of its first one.

@@ -18,10 +18,11 @@ class WireTimingTest : public testing::Test {
   }
 
   // Returns the wire stamp of a data record of kRecordSize bytes.
-  Duration ScheduleRecord(TimePoint ready_time) {
+  Duration ScheduleRecord(TimePoint ready_time, TrafficClass traffic_class = kDefaultClass) {
     Packet* packet = test_.context.pool.Allocate();
-    const size_t size = PrependDataHeader(1, {.ingress_incarnation = 1, .sequence = 1, .base = 1},
-                                          packet->ip_packet());
+    const size_t size = PrependDataHeader(
+        1, {.traffic_class = traffic_class, .ingress_incarnation = 1, .sequence = 1, .base = 1},
+        packet->ip_packet());
     packet->ip_size = kRecordSize - size;
     packet->SetOutputWithHeader(size);
     packet->ready_time = ready_time;
@@ -52,6 +53,16 @@ TEST_F(WireTimingTest, StampsOfABurstAreExactAtAnyRate) {
     }
     now_ += std::chrono::seconds(10);
   }
+}
+
+TEST_F(WireTimingTest, HigherClassPassesStampedRecordsAndLaterOnesPayForIt) {
+  const Duration transfer_time(kRecordSize * 8);
+  BeginBatch(1e9, period_);
+  for (int count = 0; count < 100; ++count) ScheduleRecord(now_, kBulkClass);
+  EXPECT_EQ(ScheduleRecord(now_, kTrainingClass), transfer_time);
+  EXPECT_EQ(ScheduleRecord(now_, kTrainingClass), 2 * transfer_time);
+  EXPECT_EQ(ScheduleRecord(now_, kDefaultClass), 3 * transfer_time);
+  EXPECT_EQ(ScheduleRecord(now_, kBulkClass), 104 * transfer_time);
 }
 
 // A flow waits for its records, even after the link has got its rate back.

@@ -258,18 +258,18 @@ TEST_F(LinkQueueTest, FullHigherClassLeavesBulkAPartOfTheBuffer) {
   EXPECT_EQ(CountSent(&SentRecord::traffic_class, kBulkClass), limits_.transit_buffer / 16);
 }
 
-TEST_F(LinkQueueTest, BackloggedChannelsGetEqualRatesWhateverTheirBacklogs) {
+TEST_F(LinkQueueTest, TransitChannelsOfATorGetEqualRatesWhateverTheirBacklogs) {
   Push(1000, {.rack = 1});
   Push(50, {.rack = 2});
   for (int batch = 0; batch < 10; ++batch) Transmit(10);
   EXPECT_EQ(CountSent(&SentRecord::source_rack, 2), 50);
 }
 
-TEST_F(LinkQueueTest, LightChannelPassesAFullQueueUnmarked) {
-  Push(limits_.transit_buffer + 1, {.rack = 1});
+TEST_F(LinkQueueTest, LightTransitChannelOfATorPassesAFullQueueUnmarked) {
+  Push(limits_.transit_buffer, {.rack = 1});
   Transmit(1);
-  Push(2, {.rack = 1});
   Push(1, {.rack = 2});
+  Push(1, {.rack = 1});
   Transmit(2);
   ASSERT_EQ(sent_[1].source_rack, 2);
   EXPECT_LE(sent_[1].queue_delay, 1);
@@ -305,6 +305,18 @@ TEST_F(LinkQueueTest, SparseRecordsPassTheirChannelButDoNotStarveOthers) {
   Transmit(330);
   EXPECT_NEAR(CountSent(&SentRecord::source_rack, 2), 10, 1);
   EXPECT_GE(CountSent(&SentRecord::is_sparse, true), 310);
+}
+
+TEST_F(LinkQueueTest, SparseRecordsPassUnmarkedInAQueueWithoutFairOrder) {
+  Push(500, {.rack = 0});
+  context.now += 2 * limits_.queue_target;
+  Push(2, {.rack = 0, .flags_and_class = kDefaultClass | kSparseFlag});
+  Transmit(2);
+  EXPECT_EQ(CountSent(&SentRecord::is_sparse, true), 2);
+  EXPECT_EQ(counters->links[0].marked_packets.Get(), 0);
+  Push(1000, {.rack = 0, .flags_and_class = kDefaultClass | kSparseFlag});
+  Transmit(328);
+  EXPECT_EQ(CountSent(&SentRecord::is_sparse, false), 10);
 }
 
 TEST_F(LinkQueueTest, RequestFollowsAllCopiesOfItsChannel) {
