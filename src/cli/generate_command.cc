@@ -5,6 +5,7 @@
 #include "management/topology/placement.h"
 #include "management/topology/placement_search.h"
 #include "management/topology/resolve.h"
+#include "management/topology/servers.h"
 #include "management/topology/topology_file.h"
 
 namespace suvi {
@@ -38,6 +39,8 @@ class GenerateCommand : public Command {
       AddIntegerOption(app, option.name, counts_[index], option.minimum, option.maximum,
                        option.description);
     }
+    AddIntegerOption(app, "--rails", rail_count_, 1, kMaxRailCount,
+                     "Ports of each server, on as many ToRs of its pod (default: 1)");
     AddRateOption(app, "--link-rate", link_rate_, "Between ToRs and aggregation switches");
     AddRateOption(app, "--spine-link-rate", spine_link_rate_, "Default: non-blocking");
     AddRateOption(app, "--host-link-rate", host_link_rate_, "Default: the link rate");
@@ -110,6 +113,7 @@ class GenerateCommand : public Command {
     shape.spine_link_rate = spine_link_rate_;
     shape.host_link_rate = host_link_rate_;
     shape.link_delay = link_delay_;
+    shape.rails = rail_count_;
     return shape;
   }
 
@@ -138,6 +142,7 @@ class GenerateCommand : public Command {
   ClosFile file_;
   std::optional<ClosShape> preset_;
   std::array<std::optional<uint32_t>, kCountOptions.size()> counts_;
+  uint32_t rail_count_ = 1;
   std::optional<Rate> link_rate_;
   std::optional<Rate> spine_link_rate_;
   std::optional<Rate> host_link_rate_;

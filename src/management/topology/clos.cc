@@ -4,6 +4,7 @@
 
 #include "core/config/values.h"
 #include "management/topology/placement.h"
+#include "management/topology/servers.h"
 
 namespace suvi {
 namespace {
@@ -27,6 +28,11 @@ void ValidateShape(const ClosShape& shape) {
              shape.pods * (shape.tors_per_pod + shape.aggs_per_pod) +
                  shape.aggs_per_pod * shape.spines_per_plane,
              1, kMaxSwitchCount);
+  CheckCount("rails", shape.rails, 1, kMaxRailCount);
+  if (shape.tors_per_pod % shape.rails != 0) {
+    throw InputError(fmt::format("tors_per_pod is {}, but must be a multiple of rails, which is {}",
+                                 shape.tors_per_pod, shape.rails));
+  }
 }
 
 void AddClosSwitches(Topology& topology, const ClosShape& shape) {
@@ -68,6 +74,20 @@ void AddClosLinks(Topology& topology, const ClosShape& shape) {
   }
 }
 
+void AddClosServers(Topology& topology, const ClosShape& shape) {
+  const std::vector<HostIndex>& first_hosts = topology.addresses.first_hosts;
+  for (size_t first_tor = 0; first_tor < topology.addresses.rack_count();
+       first_tor += shape.rails) {
+    for (uint32_t port = 0; port < shape.hosts_per_rack; ++port) {
+      Server server{.name = fmt::format("server-{}", topology.servers.size())};
+      for (uint32_t rail = 0; rail < shape.rails; ++rail) {
+        server.hosts.push_back(first_hosts[first_tor + rail] + port);
+      }
+      topology.servers.push_back(std::move(server));
+    }
+  }
+}
+
 }  // namespace
 
 ClosShape GetPreset(std::string_view name) {
@@ -92,6 +112,7 @@ Topology BuildClos(const ClosShape& shape, Ipv4Network network) {
   AddClosSwitches(topology, shape);
   AssignHostAddresses(topology, network);
   AddClosLinks(topology, shape);
+  if (shape.rails > 1) AddClosServers(topology, shape);
   PlaceSwitches(topology, std::array{kLoopbackAddress});
   return topology;
 }

@@ -23,6 +23,9 @@ struct ClosShape {
   // Defaults to link_rate.
   std::optional<Rate> host_link_rate;
   Duration link_delay = kDefaultLinkDelay;
+  // With more than one, each run of this many ToRs shares hosts_per_rack servers, which have one
+  // port on each of them. It divides tors_per_pod.
+  uint32_t rails = 1;
 };
 
 // Returns the shape named small, medium, reference or large. Throws InputError for another name.

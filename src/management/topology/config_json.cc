@@ -8,8 +8,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TopologySwitch, name, endpoint, host_ports, l
                                    placement_group)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TopologyLink, switches, ports, rate, delay)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TapPort, host, device)
-SUVI_DEFINE_JSON_WITH_OPTIONAL(Topology, (host_names, generation, classes), switches, links,
-                               addresses, settings, taps, key_file)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Server, name, hosts)
+SUVI_DEFINE_JSON_WITH_OPTIONAL(Topology, (host_names, generation, classes, servers), switches,
+                               links, addresses, settings, taps, key_file)
 
 std::string FormatTopologyJson(const Topology& topology) { return Json(topology).dump(); }
 

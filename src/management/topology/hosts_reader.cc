@@ -4,6 +4,7 @@
 
 #include "core/config/values.h"
 #include "management/topology/name_index.h"
+#include "management/topology/servers.h"
 
 namespace suvi {
 namespace {
@@ -42,15 +43,20 @@ void AddPrefix(std::string_view text, AddressPlan& addresses, HostLocation host,
   }
 }
 
+std::map<std::string, HostIndex> IndexHostNames(const Topology& topology) {
+  std::map<std::string, HostIndex> owners;
+  for (HostIndex host = 0; host < topology.addresses.host_count(); ++host) {
+    owners[GetHostName(topology, host)] = host;
+  }
+  return owners;
+}
+
 }  // namespace
 
 void ReadHosts(Topology& topology, const YamlMap& root) {
   const std::vector<YamlValue> items = root.GetList("hosts");
   if (items.empty()) return;
-  std::map<std::string, HostIndex> name_owners;
-  for (HostIndex host = 0; host < topology.addresses.host_count(); ++host) {
-    name_owners[GetHostName(topology, host)] = host;
-  }
+  std::map<std::string, HostIndex> name_owners = IndexHostNames(topology);
   const NameIndex names(topology);
   std::set<HostIndex> listed_hosts;
   for (const YamlValue& item : items) {
@@ -62,6 +68,9 @@ void ReadHosts(Topology& topology, const YamlMap& root) {
       const auto [owner, is_new] = name_owners.emplace(*name, host);
       if (owner->second != host) {
         entry.Get("name").Fail(fmt::format("host {} has the name {}", owner->second, *name));
+      }
+      if (FindServer(topology, *name) != nullptr) {
+        entry.Get("name").Fail(fmt::format("a server has the name {}", *name));
       }
       if (is_new) topology.host_names[host] = *name;
     }
@@ -79,6 +88,41 @@ void ReadHosts(Topology& topology, const YamlMap& root) {
         AddPrefix(text, topology.addresses, location, /*is_routed=*/false);
       });
     }
+  }
+}
+
+void ReadServers(Topology& topology, const YamlMap& root) {
+  const std::vector<YamlValue> items = root.GetList("servers");
+  if (items.empty()) return;
+  if (!topology.servers.empty())
+    root.Get("servers").Fail("not allowed with rails, which makes them");
+  const std::map<std::string, HostIndex> name_owners = IndexHostNames(topology);
+  const NameIndex names(topology);
+  const auto parse_host = [&](std::string_view name) {
+    const auto owner = name_owners.find(ToLower(Trim(name)));
+    return owner != name_owners.end() ? owner->second : names.GetHost(name);
+  };
+  std::set<std::string> server_names;
+  std::set<HostIndex> listed_hosts;
+  for (const YamlValue& item : items) {
+    const YamlMap entry(item, {"name", "hosts"});
+    Server server{.name = entry.ParseOptional("name", ParseHostName)
+                              .value_or(fmt::format("server-{}", topology.servers.size()))};
+    if (const auto owner = name_owners.find(server.name); owner != name_owners.end()) {
+      item.Fail(fmt::format("host {} has the name {}", owner->second, server.name));
+    }
+    if (!server_names.insert(server.name).second) item.Fail(server.name + " is listed twice");
+    for (const YamlValue& value : entry.GetList("hosts")) {
+      server.hosts.push_back(value.Parse(parse_host));
+      if (!listed_hosts.insert(server.hosts.back()).second) {
+        value.Fail(fmt::format("host {} is listed twice", server.hosts.back()));
+      }
+    }
+    if (server.hosts.empty() || server.hosts.size() > kMaxRailCount) {
+      item.Fail(fmt::format("a server needs 1 to {} hosts, but {} has {}", kMaxRailCount,
+                            server.name, server.hosts.size()));
+    }
+    topology.servers.push_back(std::move(server));
   }
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/config/values.h"
+#include "management/topology/servers.h"
 
 namespace suvi {
 namespace {
@@ -164,6 +165,10 @@ void PlaceSwitches(Topology& topology, std::span<const Ipv4Address> machines, ui
     PlaceWholeGroups(groups, machines);
   } else {
     PlaceConsecutiveRuns(groups, machines, topology.switches.size(), port_share);
+    const std::vector<SwitchId> first_tors = ListFirstServerTors(topology);
+    for (size_t id = 0; id < first_tors.size(); ++id) {
+      topology.switches[id].endpoint.address = topology.switches[first_tors[id]].endpoint.address;
+    }
   }
   AvoidSeparatingMachines(topology);
   AssignUdpPorts(topology, base_port);

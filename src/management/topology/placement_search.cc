@@ -6,6 +6,7 @@
 #include <set>
 
 #include "management/topology/placement.h"
+#include "management/topology/servers.h"
 
 namespace suvi {
 namespace {
@@ -56,13 +57,14 @@ Unit BuildUnit(const Topology& topology, const std::set<SwitchId>& switches) {
   return unit;
 }
 
-// Splits placement groups into single switches until there are `min_unit_count` units. Returns the
-// units in descending order of forwarded rate.
+// Splits placement groups into single switches, and the ToRs that share servers, until there are
+// `min_unit_count` units. Returns the units in descending order of forwarded rate.
 std::vector<Unit> BuildUnits(const Topology& topology, size_t min_unit_count) {
   std::map<uint32_t, std::set<SwitchId>> groups;
   for (size_t id = 0; id < topology.switches.size(); ++id) {
     groups[topology.switches[id].placement_group].insert(id);
   }
+  const std::vector<SwitchId> first_tors = ListFirstServerTors(topology);
   std::vector<Unit> units;
   size_t remaining_group_count = groups.size();
   for (const auto& [number, group] : groups) {
@@ -70,8 +72,10 @@ std::vector<Unit> BuildUnits(const Topology& topology, size_t min_unit_count) {
       units.push_back(BuildUnit(topology, group));
       continue;
     }
-    for (const SwitchId id : group) {
-      units.push_back(BuildUnit(topology, {id}));
+    std::map<SwitchId, std::set<SwitchId>> parts;
+    for (const SwitchId id : group) parts[first_tors[id]].insert(id);
+    for (const auto& [first_tor, part] : parts) {
+      units.push_back(BuildUnit(topology, part));
       units.back().anti_affinity_key = group;
     }
   }

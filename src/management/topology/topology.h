@@ -39,6 +39,13 @@ struct TapPort {
   std::string device;
 };
 
+// Host ports that belong to one computer.
+struct Server {
+  std::string name;
+  // Indexed by rail. Not empty.
+  std::vector<HostIndex> hosts;
+};
+
 struct Ipv4Network {
   Ipv4Address address = 0xc6120000;  // 198.18.0.0/15, which RFC 2544 reserves for benchmarks.
   int prefix_length = 15;
@@ -59,6 +66,8 @@ struct Topology {
   std::vector<TapPort> taps;
   // Of the hosts that do not have their default name.
   std::map<HostIndex, std::string> host_names;
+  // A host belongs to at most one; see servers.h.
+  std::vector<Server> servers;
   // The secret that authenticates link sessions; empty if there is none.
   std::filesystem::path key_file;
   // `key_file` as the topology file has it, which may be relative. It is not stored as JSON.

@@ -229,6 +229,10 @@ std::vector<std::pair<std::string, std::string>> DescribeParts(const Topology& t
   for (const auto& [host, name] : topology.host_names) {
     parts.emplace_back(fmt::format("name of host {}", host), name);
   }
+  for (const Server& server : topology.servers) {
+    parts.emplace_back("server " + server.name,
+                       fmt::format("hosts {}", fmt::join(server.hosts, ", ")));
+  }
   for (const HostPrefix& prefix : topology.addresses.prefixes) {
     parts.emplace_back("prefix " + FormatIpv4Network({prefix.address, prefix.length}),
                        fmt::format("host {}", topology.addresses.GetHostIndex(prefix.host)));

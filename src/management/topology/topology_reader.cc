@@ -9,6 +9,7 @@
 #include "management/topology/hosts_reader.h"
 #include "management/topology/name_index.h"
 #include "management/topology/placement.h"
+#include "management/topology/servers.h"
 #include "management/topology/topology_file.h"
 #include "management/topology/yaml_value.h"
 
@@ -59,7 +60,7 @@ void CheckVersion(const YamlValue& document) {
 ClosShape ReadClosShape(const YamlValue& value) {
   const YamlMap map(value,
                     {"pods", "tors_per_pod", "aggs_per_pod", "spines_per_plane", "hosts_per_rack",
-                     "link_rate", "spine_link_rate", "host_link_rate", "link_delay"});
+                     "link_rate", "spine_link_rate", "host_link_rate", "link_delay", "rails"});
   const auto read_count = [&](std::string_view key, size_t minimum, size_t maximum) -> uint32_t {
     return map.Get(key).Parse(ParseInteger, minimum, maximum);
   };
@@ -71,7 +72,8 @@ ClosShape ReadClosShape(const YamlValue& value) {
           .link_rate = map.Get("link_rate").Parse(ParseRate, UnitRule::kRequired),
           .spine_link_rate = ReadRate(map, "spine_link_rate"),
           .host_link_rate = ReadRate(map, "host_link_rate"),
-          .link_delay = ReadDelay(map, "link_delay").value_or(kDefaultLinkDelay)};
+          .link_delay = ReadDelay(map, "link_delay").value_or(kDefaultLinkDelay),
+          .rails = map.Find("rails") != nullptr ? read_count("rails", 1, kMaxRailCount) : 1};
 }
 
 Defaults ReadDefaults(const YamlValue* value) {
@@ -299,14 +301,15 @@ Topology ParseTopology(std::string_view text, const std::filesystem::path& path)
   }
   const YamlValue document = YamlValue::ParseDocument(text, path.native());
   CheckVersion(document);
-  const YamlMap root(
-      document, {"version", "generation", "clos", "defaults", "switches", "links", "hosts", "taps",
-                 "network", "machines", "base_port", "key_file", "classes", "settings"});
+  const YamlMap root(document, {"version", "generation", "clos", "defaults", "switches", "links",
+                                "hosts", "servers", "taps", "network", "machines", "base_port",
+                                "key_file", "classes", "settings"});
   const std::vector<YamlMap> switch_entries = ReadSwitchEntries(root);
   Topology topology = ReadGraph(root, switch_entries);
   topology.generation = root.ParseOptional("generation", ParseInteger, 1, UINT32_MAX).value_or(0);
   ReadPlacement(topology, root, switch_entries);
   ReadHosts(topology, root);
+  ReadServers(topology, root);
   ReadClasses(topology, root);
   ReadTaps(topology, root);
   ReadKeyPath(topology, root, path);

@@ -96,12 +96,14 @@ std::string FormatClosFile(const ClosFile& file) {
       "  spine_link_rate: {}\n"
       "  host_link_rate: {}\n"
       "  link_delay: {}\n"
+      "{}"
       "network: {}\n"
       "base_port: {}\n",
       kTopologyFormatVersion, shape.pods, shape.tors_per_pod, shape.aggs_per_pod,
       shape.spines_per_plane, shape.hosts_per_rack, FormatRate(shape.link_rate),
       FormatRate(GetSpineLinkRate(shape)),
       FormatRate(shape.host_link_rate.value_or(shape.link_rate)), FormatDuration(shape.link_delay),
+      shape.rails > 1 ? fmt::format("  rails: {}\n", shape.rails) : "",
       FormatIpv4Network(file.network), file.base_port);
   if (!file.machines.empty()) text += "machines:\n";
   for (const Ipv4Address machine : file.machines) {
@@ -125,6 +127,11 @@ std::string FormatTopology(const Topology& topology) {
   text += FormatSettingsSection(topology.settings) + FormatSwitchesSection(topology) +
           FormatLinksSections(topology) + FormatHostsSection(topology) +
           FormatClassesSection(topology.classes);
+  if (!topology.servers.empty()) text += "servers:\n";
+  for (const Server& server : topology.servers) {
+    text += fmt::format("  - {{name: {}, hosts: [{}]}}\n", FormatScalar(server.name),
+                        fmt::join(server.hosts, ", "));
+  }
   if (!topology.taps.empty()) text += "taps:\n";
   for (const TapPort& tap : topology.taps) {
     text += fmt::format("  - {{host: {}, device: {}}}\n", tap.host, FormatScalar(tap.device));
