@@ -166,11 +166,11 @@ def test_namespace_ends_with_its_last_process(make_fabric):
             fabric.run("ping", 0, 7, "--timeout=30s")
 
 
-def test_second_port_in_one_namespace_is_refused(fabric):
+def test_port_of_another_fabric_with_the_same_network_is_refused(fabric, start_fabric):
     with create_namespace() as container:
         fabric.run("netns", "add", 0, "--attach", container)
-        result = fabric.run("netns", "add", 1, "--attach", container, expected_status=3)
-        assert "takes one host port" in result.stderr
+        result = start_fabric().run("netns", "add", 1, "--attach", container, expected_status=3)
+        assert "not a port of this fabric" in result.stderr
         assert "eth1" not in run_ip(container, "link show")
         fabric.run("ping", 0, 7, "--timeout=30s")
 

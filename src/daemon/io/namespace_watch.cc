@@ -169,16 +169,28 @@ bool NamespaceWatch::IsAbandoned() {
 bool NamespaceWatch::HasOtherMount() const {
   const std::string namespace_root =
       fmt::format("net:[{}]", file_ids_[0].value_or(FileId()).second);
+  std::vector<std::string> mount_points;
   std::ifstream mounts("/proc/self/mountinfo");
   for (std::string line; std::getline(mounts, line);) {
     std::string skipped;
     std::string root;
     std::string mount_point;
     std::istringstream(line) >> skipped >> skipped >> skipped >> root >> mount_point;
-    // A recursive bind mount of /run repeats the fabric's name under a prefix.
-    if (root == namespace_root && !mount_point.ends_with(own_path_.native())) return true;
+    if (root == namespace_root) mount_points.push_back(mount_point);
   }
-  return false;
+  const auto remove_name = [&](const TapRecord& record) {
+    // A recursive bind mount of /run repeats the fabric's name under a prefix.
+    std::erase_if(mount_points, [&](const std::string& mount_point) {
+      return mount_point.ends_with(GetNamespacePath(record.namespace_name).native());
+    });
+  };
+  remove_name(record_);
+  if (mount_points.empty()) return false;
+  // Each port of the namespace has its own name for it.
+  for (const auto& [host, record] : ListTapRecords(record_.run_directory)) {
+    if (record.is_attached() && record.namespace_id == record_.namespace_id) remove_name(record);
+  }
+  return !mount_points.empty();
 }
 
 // A listing of /proc is a snapshot, and a thread that exits before it is examined may have left a

@@ -11,32 +11,60 @@
 #include "base/errors.h"
 
 namespace suvi {
+namespace {
 
-RouteSocket::RouteSocket()
-    : socket_(
-          CheckSystemCall(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "socket")) {}
+struct Message {
+  nlmsghdr header;
+  // NLMSG_GOODSIZE is at most this.
+  std::array<std::byte, 8192> payload;
+};
 
-std::vector<std::byte> RouteSocket::SendBytes(uint16_t type, uint16_t flags,
-                                              std::span<const std::byte> payload) {
-  struct Message {
-    nlmsghdr header;
-    std::array<std::byte, 4096> payload;
-  };
-  Message message{{static_cast<uint32_t>(NLMSG_LENGTH(payload.size())), type,
-                   static_cast<uint16_t>(flags | NLM_F_REQUEST)}};
-  std::ranges::copy(payload, message.payload.begin());
-  // The kernel responds within the send.
-  CheckSystemCall(static_cast<int>(send(socket_.get(), &message, message.header.nlmsg_len, 0)),
-                  "send an rtnetlink request");
+// The kernel responds within the send, and continues a dump within each read. Returns the size.
+int ReceiveMessages(const FileDescriptor& socket, Message& message) {
   const int size =
-      CheckSystemCall(static_cast<int>(recv(socket_.get(), &message, sizeof message, MSG_DONTWAIT)),
+      CheckSystemCall(static_cast<int>(recv(socket.get(), &message, sizeof message, MSG_DONTWAIT)),
                       "receive an rtnetlink response");
   int error = 0;
   if (message.header.nlmsg_type == NLMSG_ERROR) {
     std::memcpy(&error, message.payload.data(), sizeof error);
   }
   if (error != 0) throw std::system_error(-error, std::generic_category(), "rtnetlink request");
+  return size;
+}
+
+}  // namespace
+
+RouteSocket::RouteSocket()
+    : socket_(
+          CheckSystemCall(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "socket")) {}
+
+void RouteSocket::SendMessage(uint16_t type, uint16_t flags, std::span<const std::byte> payload) {
+  Message message{{static_cast<uint32_t>(NLMSG_LENGTH(payload.size())), type,
+                   static_cast<uint16_t>(flags | NLM_F_REQUEST)}};
+  std::ranges::copy(payload, message.payload.begin());
+  CheckSystemCall(static_cast<int>(send(socket_.get(), &message, message.header.nlmsg_len, 0)),
+                  "send an rtnetlink request");
+}
+
+std::vector<std::byte> RouteSocket::SendBytes(uint16_t type, uint16_t flags,
+                                              std::span<const std::byte> payload) {
+  SendMessage(type, flags, payload);
+  Message message{};
+  const int size = ReceiveMessages(socket_, message);
   return {message.payload.begin(), message.payload.begin() + (size - NLMSG_HDRLEN)};
+}
+
+std::vector<std::vector<std::byte>> RouteSocket::ReceiveDump() {
+  std::vector<std::vector<std::byte>> entries;
+  for (Message message{};;) {
+    int64_t size = ReceiveMessages(socket_, message);
+    for (const nlmsghdr* header = &message.header; NLMSG_OK(header, size);
+         header = NLMSG_NEXT(header, size)) {
+      if (header->nlmsg_type == NLMSG_DONE) return entries;
+      const auto* payload = static_cast<const std::byte*>(NLMSG_DATA(header));
+      entries.emplace_back(payload, payload + NLMSG_PAYLOAD(header, 0));
+    }
+  }
 }
 
 std::span<const std::byte> FindAttribute(std::span<const std::byte> attributes, uint16_t type) {

@@ -27,8 +27,16 @@ class RouteSocket {
   std::vector<std::byte> SendRequest(uint16_t type, uint16_t flags, const Payload& payload) {
     return SendBytes(type, flags, std::as_bytes(std::span(&payload, 1)));
   }
+  // Returns the payload of each entry of a table. Throws as SendRequest does.
+  template <typename Payload>
+  std::vector<std::vector<std::byte>> RequestDump(uint16_t type, const Payload& payload) {
+    SendMessage(type, NLM_F_DUMP, std::as_bytes(std::span(&payload, 1)));
+    return ReceiveDump();
+  }
 
  private:
+  void SendMessage(uint16_t type, uint16_t flags, std::span<const std::byte> payload);
+  std::vector<std::vector<std::byte>> ReceiveDump();
   std::vector<std::byte> SendBytes(uint16_t type, uint16_t flags,
                                    std::span<const std::byte> payload);
 

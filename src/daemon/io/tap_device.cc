@@ -18,6 +18,7 @@
 #include "daemon/io/offload_headers.h"
 #include "daemon/io/permanent_neighbors.h"
 #include "daemon/io/route_socket.h"
+#include "daemon/io/source_rules.h"
 #include "daemon/io/tap_qdiscs.h"
 #include "daemon/io/tap_steering.h"
 
@@ -220,6 +221,7 @@ void DeleteNamespaceDevice(TapRecord record) {
     RouteSocket().SendRequest(RTM_DELLINK, NLM_F_ACK, ifinfomsg{.ifi_index = location.index});
   }
   DetachHookPrograms(kLoopbackIndex, record.sent_counter_id);
+  RemoveUnusedSourceRules();
 }
 
 void RestoreUserDevice(const TapRecord& record) {

@@ -29,16 +29,28 @@ std::filesystem::path GetHiddenRecordPath(const std::filesystem::path& run_direc
 std::optional<TapRecord> ReadTapRecordFile(const std::filesystem::path& path) {
   if (path.extension() != kRecordExtension) return std::nullopt;
   std::ifstream file(path);
-  TapRecord record;
+  TapRecord record{.run_directory = path.parent_path()};
   if (!std::getline(file, record.device_name)) return std::nullopt;
   std::getline(file, record.namespace_name) >> record.is_owned >> record.attached_path >>
       record.creation_id >> record.device_index >> std::quoted(record.namespace_id) >>
-      std::quoted(record.device_alias) >> record.has_hook_programs >> record.sent_counter_id;
+      std::quoted(record.device_alias) >> record.has_hook_programs >> record.sent_counter_id >>
+      std::quoted(record.attachment_id);
   return record;
 }
 
 std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
   return ReadTapRecordFile(GetRecordPath(run_directory, host));
+}
+
+std::map<HostIndex, TapRecord> ListTapRecords(const std::filesystem::path& run_directory) {
+  std::map<HostIndex, TapRecord> records;
+  std::error_code missing_directory;
+  for (const auto& entry : std::filesystem::directory_iterator(run_directory, missing_directory)) {
+    if (std::optional<TapRecord> record = ReadTapRecordFile(entry.path())) {
+      records[std::stoul(entry.path().filename().string().substr(1))] = std::move(*record);
+    }
+  }
+  return records;
 }
 
 void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
@@ -56,7 +68,8 @@ void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
        << std::quoted(record.namespace_id) << '\n'
        << std::quoted(record.device_alias) << '\n'
        << record.has_hook_programs << '\n'
-       << record.sent_counter_id << std::endl;
+       << record.sent_counter_id << '\n'
+       << std::quoted(record.attachment_id) << std::endl;
   CheckSystemCall(file ? 0 : -1, path.c_str());
   std::filesystem::rename(new_path, path);
 }

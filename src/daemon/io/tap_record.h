@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -38,11 +39,17 @@ struct TapRecord {
   // See tap_programs.h.
   bool has_hook_programs = false;
   uint32_t sent_counter_id = 0;
+  // Identifies the CNI attachment that has the port; empty for other ports.
+  std::string attachment_id;
+  // Where the record was read. It is not stored.
+  std::filesystem::path run_directory;
 };
 
 std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host);
 // `path` is any file in the run directory. Returns nothing unless it is a record.
 std::optional<TapRecord> ReadTapRecordFile(const std::filesystem::path& path);
+// Includes hidden records.
+std::map<HostIndex, TapRecord> ListTapRecords(const std::filesystem::path& run_directory);
 void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
                     const TapRecord& record);
 void RemoveTapRecord(const std::filesystem::path& run_directory, HostIndex host);

@@ -52,12 +52,15 @@ void AppendLine(std::string& text, const std::string& line) {
 std::string FormatHostsFile(const Topology& topology, const std::string& machine_lines) {
   std::string text;
   std::set<std::string> names;
-  for (HostIndex host = 0; host < topology.addresses.host_count(); ++host) {
+  const auto add_name = [&](HostIndex host, const std::string& name) {
     const Ipv4Address address = topology.addresses.GetHostAddress(GetHostLocation(topology, host));
-    names.insert(GetHostName(topology, host));
-    AppendLine(text, fmt::format("{} {}{}\n", FormatIpv4Address(address),
-                                 GetHostName(topology, host), kLineSuffix));
+    names.insert(name);
+    AppendLine(text, fmt::format("{} {}{}\n", FormatIpv4Address(address), name, kLineSuffix));
+  };
+  for (HostIndex host = 0; host < topology.addresses.host_count(); ++host) {
+    add_name(host, GetHostName(topology, host));
   }
+  for (const Server& server : topology.servers) add_name(server.hosts.front(), server.name);
   std::istringstream lines(machine_lines);
   for (std::string line; std::getline(lines, line);) AppendLine(text, RemoveHostNames(line, names));
   return text;
@@ -105,8 +108,7 @@ void CoverFile(const std::filesystem::path& target, const std::filesystem::path&
 
 }  // namespace
 
-void AssumeHostIdentity(const Fabric& fabric, HostIndex host) {
-  const std::string name = GetHostName(fabric.topology(), host);
+void AssumeHostIdentity(const Fabric& fabric, const std::string& name) {
   CheckSystemCall(unshare(CLONE_NEWUTS | CLONE_NEWNS), "create UTS and mount namespaces");
   CheckSystemCall(sethostname(name.data(), name.size()), "sethostname");
   Mount("none", "/", nullptr, MS_SLAVE | MS_REC);

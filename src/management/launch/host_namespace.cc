@@ -11,6 +11,7 @@
 #include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/text_file.h"
 #include "core/config/values.h"
@@ -131,13 +132,14 @@ std::string ChooseDeviceName() {
   }
 }
 
-// Creates the namespace unless it is attached, completes and writes `record`, and mounts the name.
-void CreateNamespace(const Fabric& fabric, HostIndex host, TapRecord& record) {
+// Completes and writes `record`, and mounts its name for the namespace of `existing_file`, or for a
+// new one if that is empty.
+void CreateNamespace(const Fabric& fabric, HostIndex host,
+                     const std::filesystem::path& existing_file, TapRecord& record) {
   // An interrupted `ip netns` leaves its mount point.
   RemoveNamespaceName(record.namespace_name);
-  const NamespaceScope scope(record.is_attached() ? record.attached_path.string()
-                                                  : kOwnNamespacePath);
-  if (!record.is_attached()) {
+  const NamespaceScope scope(existing_file.empty() ? kOwnNamespacePath : existing_file.string());
+  if (existing_file.empty()) {
     CheckSystemCall(unshare(CLONE_NEWNET), "create a network namespace");
     // Without ECN, only a lost packet can tell CUBIC that the fabric is slower than its host's
     // link.
@@ -146,23 +148,12 @@ void CreateNamespace(const Fabric& fabric, HostIndex host, TapRecord& record) {
   const FileDescriptor file(
       CheckSystemCall(open(kOwnNamespacePath, O_RDONLY | O_CLOEXEC), kOwnNamespacePath));
   record.namespace_id = ReadNamespaceId(file);
-  record.device_name = ChooseDeviceName();
+  if (record.device_name.empty()) record.device_name = ChooseDeviceName();
+  if (if_nametoindex(record.device_name.c_str()) != 0) {
+    throw OperationError(fmt::format("the namespace already has a device {}", record.device_name));
+  }
   WriteTapRecord(fabric.directory(), host, record);
   RunIprouteCommand({"ip", "netns", "attach", record.namespace_name, std::to_string(getpid())});
-}
-
-// Repeats a search that exiting processes have made inconclusive.
-bool HasNamespaceEnded(const TapRecord& record) {
-  constexpr Duration kSearchTimeout = std::chrono::seconds(20);
-  FileDescriptor file = OpenNamespace(record);
-  if (!file.is_open()) return true;
-  NamespaceWatch watch(record, std::move(file));
-  bool is_abandoned = false;
-  WaitUntil(kSearchTimeout, [&] {
-    is_abandoned = watch.IsAbandoned();
-    return !watch.is_inconclusive();
-  });
-  return is_abandoned;
 }
 
 // For a namespace that had ended: whether a process or a mount has been found in it since. It does
@@ -203,17 +194,76 @@ void RequireTapDescriptors(const Fabric& fabric, HostIndex host) {
   }
 }
 
+// Returns those of `records` whose devices are in the thread's namespace, which has `namespace_id`.
+NamespacePorts SelectNamespacePorts(const Fabric& fabric,
+                                    const std::map<HostIndex, TapRecord>& records,
+                                    const std::string& namespace_id) {
+  NamespacePorts ports;
+  for (const auto& [host, record] : records) {
+    if (record.namespace_id != namespace_id || host >= fabric.topology().addresses.host_count())
+      continue;
+    if (const std::optional<std::string> device_name = FindDeviceName(record)) {
+      (ports[host] = record).device_name = *device_name;
+    }
+  }
+  return ports;
+}
+
+// For the thread's namespace. Returns false as ReconcileHostRoutes does. The device of `new_host`
+// gets its address if it has none; another such device is left alone.
+bool ReconcilePorts(const Fabric& fabric, const NamespacePorts& ports,
+                    std::optional<HostIndex> new_host = std::nullopt) {
+  const Topology& topology = fabric.topology();
+  std::map<HostIndex, AddressPlan> running_addresses;
+  bool is_complete = true;
+  // No port gets a route before the others' sources have their rules.
+  for (const auto& [host, record] : ports) {
+    if (host != new_host && !IsHostAddressActive(topology, host, record)) continue;
+    running_addresses[host] = ReadTorConfig(fabric, GetHostLocation(topology, host).rack).addresses;
+    is_complete &= ReconcileSourceRouting(topology, running_addresses[host], host, ports);
+  }
+  if (new_host && !IsHostAddressActive(topology, *new_host, ports.at(*new_host))) {
+    ActivateHostAddress(topology, *new_host, ports.at(*new_host));
+  }
+  for (const auto& [host, addresses] : running_addresses) {
+    is_complete &= ReconcileHostRoutes(topology, addresses, host, ports);
+  }
+  return is_complete;
+}
+
+// For the ports of `records` that share the namespace of `record`, which is one of them. A failure
+// is only a warning.
+bool ReconcileNamespace(const Fabric& fabric, const std::map<HostIndex, TapRecord>& records,
+                        const TapRecord& record) try {
+  const NamespaceScope scope(record);
+  return ReconcilePorts(fabric, SelectNamespacePorts(fabric, records, record.namespace_id));
+} catch (const std::exception& error) {
+  PrintWarning(fmt::format("cannot update namespace {}: {}", record.namespace_name, error.what()));
+  return true;
+}
+
+// After a port has left the namespace, its prefixes need routes through the others.
+void ReconcileRemainingPorts(const Fabric& fabric, const std::string& namespace_id) {
+  const std::map<HostIndex, TapRecord> records = ListTapRecords(fabric.directory());
+  const auto entry = std::ranges::find_if(records, [&](const auto& other) {
+    return other.second.namespace_id == namespace_id && HasNamespace(other.second);
+  });
+  if (entry != records.end()) ReconcileNamespace(fabric, records, entry->second);
+}
+
 // Creates and configures whatever the namespace of `record` lacks.
 void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
   const Topology& topology = fabric.topology();
   const HostLocation location = GetHostLocation(topology, host);
-  const SwitchConfig tor = ReadTorConfig(fabric, location.rack);
   bool is_new_device = false;
   {
     const NamespaceScope scope(record);
     const std::optional<std::string> device_name = FindDeviceName(record);
     is_new_device = !device_name;
-    record.device_name = device_name ? *device_name : ChooseDeviceName();
+    // A container's runtime has chosen the name.
+    const bool keeps_name = if_nametoindex(record.device_name.c_str()) == 0 &&
+                            (record.device_index == 0 || !record.attachment_id.empty());
+    record.device_name = device_name.value_or(keeps_name ? record.device_name : ChooseDeviceName());
     if (is_new_device) {
       if (record.device_index != 0) {
         FinishDeviceRemoval(fabric, location, record, OpenFrameCounter(record.sent_counter_id));
@@ -224,10 +274,10 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
                        topology.switches[location.rack].host_ports[location.port].rate,
                        topology.addresses.GetHostAddress(location)});
     }
-    if (!IsHostAddressActive(topology, location, record)) {
-      ActivateHostAddress(topology, location, record);
-    }
-    ReconcileHostRoutes(topology, tor.addresses, location, record);
+    ReconcilePorts(
+        fabric,
+        SelectNamespacePorts(fabric, ListTapRecords(fabric.directory()), record.namespace_id),
+        host);
   }
   const SwitchState tor_state = fabric.GetProcessStatus(location.rack).state;
   // The file exists while the port is a stream port, and tells that to the ToR's next process.
@@ -238,18 +288,6 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
   } else if (tor_state == SwitchState::kDead) {
     std::filesystem::remove(socket_path);
   }
-}
-
-bool ReconcileNamespace(const Fabric& fabric, HostIndex host, TapRecord record) {
-  const Topology& topology = fabric.topology();
-  const HostLocation location = GetHostLocation(topology, host);
-  const NamespaceScope scope(record);
-  const std::optional<std::string> device_name = FindDeviceName(record);
-  if (!device_name) return true;
-  record.device_name = *device_name;
-  const SwitchConfig tor = ReadTorConfig(fabric, location.rack);
-  return !IsHostAddressActive(topology, location, record) ||
-         ReconcileHostRoutes(topology, tor.addresses, location, record);
 }
 
 // Whether the holders of a dead ToR keep the device open, and it has frames.
@@ -322,6 +360,7 @@ void RemoveNamespace(const Fabric& fabric, HostIndex host, const TapRecord& reco
   }
   ReleaseNamespaceName(record);
   RemoveHiddenTapRecord(fabric.directory(), host);
+  ReconcileRemainingPorts(fabric, record.namespace_id);
 }
 
 // Runs `command`. After an interrupted RemoveNamespace, the host first gets back whatever is left
@@ -350,7 +389,7 @@ void CreateOrRepairNamespace(const Fabric& fabric, HostIndex host,
                              const NamespaceOptions& options) {
   const std::string name = options.name ? *options.name : ChooseNamespaceName(fabric, host);
   ValidateNamespaceName(name);
-  const std::filesystem::path attached_file =
+  std::filesystem::path existing_file =
       options.attached_namespace ? FindNamespaceFile(*options.attached_namespace) : "";
   const HostLocation location = GetLocalHost(fabric, host);
   const std::optional<TapRecord> first_record = ReadTapRecord(fabric.directory(), host);
@@ -358,6 +397,15 @@ void CreateOrRepairNamespace(const Fabric& fabric, HostIndex host,
       first_record && !first_record->namespace_name.empty() && HasNamespaceEnded(*first_record);
   if (has_ended) WaitForSentPackets(fabric, location, *first_record);
   const DirectoryLock lock = LockUnchangedFabric(fabric);
+  TapRecord record{.device_name = options.device_name.value_or(""),
+                   .namespace_name = name,
+                   .attached_path = existing_file,
+                   .attachment_id = options.attachment_id};
+  if (options.peer_host) {
+    const TapRecord peer_record = GetNamespaceRecord(fabric, *options.peer_host);
+    existing_file = GetNamespacePath(peer_record.namespace_name);
+    record.attached_path = peer_record.attached_path;
+  }
   std::optional<TapRecord> old_record = ReadTapRecord(fabric.directory(), host);
   if (old_record && old_record->namespace_name.empty()) {
     throw OperationError(
@@ -373,8 +421,9 @@ void CreateOrRepairNamespace(const Fabric& fabric, HostIndex host,
     RemoveNamespace(fabric, host, *old_record);
   } else if (old_record) {
     if (old_record->namespace_name == name &&
-        (attached_file.empty() ||
-         std::filesystem::equivalent(attached_file, GetNamespacePath(name)))) {
+        (options.attachment_id.empty() || options.attachment_id == old_record->attachment_id) &&
+        (existing_file.empty() ||
+         std::filesystem::equivalent(existing_file, GetNamespacePath(name)))) {
       return ConfigureDevice(fabric, host, *old_record);
     }
     throw OperationError(
@@ -386,9 +435,8 @@ void CreateOrRepairNamespace(const Fabric& fabric, HostIndex host,
         "network namespace {} exists; choose another with --name, or use it with --attach", name));
   }
 
-  TapRecord record{.namespace_name = name, .attached_path = attached_file};
   try {
-    CreateNamespace(fabric, host, record);
+    CreateNamespace(fabric, host, existing_file, record);
     ConfigureDevice(fabric, host, record);
   } catch (...) {
     if (ReadTapRecord(fabric.directory(), host)) HideTapRecord(fabric.directory(), host);
@@ -397,11 +445,26 @@ void CreateOrRepairNamespace(const Fabric& fabric, HostIndex host,
       ReleaseNamespaceName(record);
     }
     RemoveHiddenTapRecord(fabric.directory(), host);
+    ReconcileRemainingPorts(fabric, record.namespace_id);
     throw;
   }
 }
 
 }  // namespace
+
+// Repeats a search that exiting processes have made inconclusive.
+bool HasNamespaceEnded(const TapRecord& record) {
+  constexpr Duration kSearchTimeout = std::chrono::seconds(20);
+  FileDescriptor file = OpenNamespace(record);
+  if (!file.is_open()) return true;
+  NamespaceWatch watch(record, std::move(file));
+  bool is_abandoned = false;
+  WaitUntil(kSearchTimeout, [&] {
+    is_abandoned = watch.IsAbandoned();
+    return !watch.is_inconclusive();
+  });
+  return is_abandoned;
+}
 
 bool HasTapInputForDeadTor(const Fabric& fabric, HostIndex host) {
   const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
@@ -433,6 +496,31 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
   RunWithRestoredRecord(fabric, host, [&] { CreateOrRepairNamespace(fabric, host, options); });
 }
 
+void AddSharedNamespace(const Fabric& fabric, std::span<const HostIndex> hosts,
+                        NamespaceOptions options) {
+  if (hosts.size() == 1) return AddHostNamespace(fabric, hosts.front(), options);
+  const auto has_namespace = [&](HostIndex host) {
+    const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
+    return record && !HasNamespaceEnded(*record);
+  };
+  for (const HostIndex host : hosts) GetLocalHost(fabric, host);
+  // A host that has the namespace already goes first, so that the others join it.
+  std::vector<HostIndex> ordered_hosts(hosts.begin(), hosts.end());
+  const auto first_new =
+      std::stable_partition(ordered_hosts.begin(), ordered_hosts.end(), has_namespace);
+  const std::optional<std::string> first_name = options.name;
+  for (auto host = ordered_hosts.begin(); host != ordered_hosts.end(); ++host) {
+    options.name = *host == hosts.front() ? first_name : std::nullopt;
+    try {
+      AddHostNamespace(fabric, *host, options);
+    } catch (...) {
+      for (auto added = first_new; added < host; ++added) DeleteHostNamespace(fabric, *added);
+      throw;
+    }
+    options.peer_host = ordered_hosts.front();
+  }
+}
+
 void WaitForAcceptedPackets(Transaction& transaction) {
   const Fabric& fabric = transaction.fabric();
   std::map<SwitchId, uint64_t> accepted_counts;
@@ -457,28 +545,31 @@ bool ReconcileHostNamespaces(const Fabric& fabric) {
     PrintWarning(fmt::format("cannot update the host names of programs: {}", error.what()));
   }
   bool is_complete = true;
-  for (const HostIndex host : fabric.ListLocalHosts()) {
-    const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
-    if (!record || !HasNamespace(*record)) continue;
-    try {
-      is_complete &= ReconcileNamespace(fabric, host, *record);
-    } catch (const std::exception& error) {
-      PrintWarning(fmt::format("cannot update the namespace of host {}: {}", host, error.what()));
+  const std::map<HostIndex, TapRecord> records = ListTapRecords(fabric.directory());
+  std::set<std::string> namespace_ids;
+  for (const auto& [host, record] : records) {
+    if (HasNamespace(record) && namespace_ids.insert(record.namespace_id).second) {
+      is_complete &= ReconcileNamespace(fabric, records, record);
     }
   }
   return is_complete;
 }
 
-void DeleteHostNamespace(const Fabric& fabric, HostIndex host) {
+void DeleteHostNamespace(const Fabric& fabric, HostIndex host, const std::string& attachment_id) {
   const HostLocation location = GetLocalHost(fabric, host);
+  const auto find_record = [&]() -> std::optional<TapRecord> {
+    if (attachment_id.empty()) return GetNamespaceRecord(fabric, host);
+    const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
+    return record && record->attachment_id == attachment_id ? record : std::nullopt;
+  };
   RunWithRestoredRecord(fabric, host, [&] {
-    WaitForSentPackets(fabric, location, GetNamespaceRecord(fabric, host));
+    if (const auto record = find_record()) WaitForSentPackets(fabric, location, *record);
     const DirectoryLock lock = LockUnchangedFabric(fabric);
-    RemoveNamespace(fabric, host, GetNamespaceRecord(fabric, host));
+    if (const auto record = find_record()) RemoveNamespace(fabric, host, *record);
   });
 }
 
-void ExecuteInHostNamespace(const Fabric& fabric, HostIndex host,
+void ExecuteInHostNamespace(const Fabric& fabric, HostIndex host, const std::string& host_name,
                             const std::vector<std::string>& program_arguments,
                             mode_t program_umask) {
   GetLocalHost(fabric, host);
@@ -490,7 +581,7 @@ void ExecuteInHostNamespace(const Fabric& fabric, HostIndex host,
   // `ip netns exec` also gives the program the namespace's own view of /sys.
   std::vector<std::string> command = {"ip", "netns", "exec", record.namespace_name};
   command.insert(command.end(), program_arguments.begin(), program_arguments.end());
-  AssumeHostIdentity(fabric, host);
+  AssumeHostIdentity(fabric, host_name);
   umask(program_umask);
   ExecuteIprouteCommand(command);
 }

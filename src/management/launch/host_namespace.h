@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,12 @@ struct NamespaceOptions {
   std::optional<std::string> name;
   // A namespace to use in place of a new one: its name, the ID of a process in it, or its file.
   std::optional<std::string> attached_namespace;
+  // The port joins the namespace of this host, and is attached if that is.
+  std::optional<HostIndex> peer_host;
+  // The default is the first of eth0, eth1, ... that is free.
+  std::optional<std::string> device_name;
+  // See TapRecord.
+  std::string attachment_id;
 };
 
 // Gives a namespace a device that is the port of `host`, with the host's address and routes. If the
@@ -22,9 +29,18 @@ struct NamespaceOptions {
 // behind if it throws.
 void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptions& options);
 
-// Deletes the namespace of `host`, whose port becomes a stream port again. An attached namespace
-// loses only the device and the name that AddHostNamespace gave it.
-void DeleteHostNamespace(const Fabric& fabric, HostIndex host);
+// The same for several hosts that share one namespace. options.name is that of the first. If it
+// throws, no host has gained a namespace.
+void AddSharedNamespace(const Fabric& fabric, std::span<const HostIndex> hosts,
+                        NamespaceOptions options);
+
+// Deletes the device of `host` and the name that AddHostNamespace gave its namespace, which ends
+// with its last name and process. The port becomes a stream port again. With an `attachment_id`, it
+// does nothing unless the port has that attachment.
+void DeleteHostNamespace(const Fabric& fabric, HostIndex host,
+                         const std::string& attachment_id = "");
+// Whether the namespace of `record` is gone, or only the fabric still holds an attached one.
+bool HasNamespaceEnded(const TapRecord& record);
 
 // For a command that has taken the device of `record` from a host port. The ToR counts the frames
 // that it has not read; `counter` is the device's, opened before. A dead ToR's holders close it.
@@ -45,8 +61,8 @@ bool HasTapInputForDeadTor(const Fabric& fabric, HostIndex host);
 
 std::optional<std::string> FindHostNamespace(const Fabric& fabric, HostIndex host);
 
-// Replaces this process with a program in the namespace of `host`, under its host name.
-void ExecuteInHostNamespace(const Fabric& fabric, HostIndex host,
+// Replaces this process with a program in the namespace of `host`, under `host_name`.
+void ExecuteInHostNamespace(const Fabric& fabric, HostIndex host, const std::string& host_name,
                             const std::vector<std::string>& program_arguments,
                             mode_t program_umask);
 

@@ -1,0 +1,37 @@
+// Source routing for a network namespace with several host ports, each of which takes only its own
+// source addresses. The main table decides whether a packet enters the fabric, and its source
+// decides by which port:
+//
+//   from all     lookup main suppress_ifgroup kPortDeviceGroup    The namespace's own routes
+//   from SOURCE  lookup GetPortTable(device)                      One default route
+//   from all     lookup main                                      A socket that has no source yet
+//
+// All functions act on the calling thread's namespace, and throw std::system_error.
+#pragma once
+
+#include <compare>
+#include <set>
+
+#include "base/ids.h"
+
+namespace suvi {
+
+// The device group of ports that have rules: "SV" in ASCII.
+inline constexpr uint32_t kPortDeviceGroup = 0x5356;
+inline constexpr uint32_t kFirstPortTable = 1'000'000;
+
+constexpr uint32_t GetPortTable(int device_index) { return kFirstPortTable + device_index; }
+
+struct SourcePrefix {
+  auto operator<=>(const SourcePrefix&) const = default;
+
+  Ipv4Address address = 0;
+  int length = 0;
+};
+
+// Gives the device's table exactly these sources, and touches no rule that stays.
+void SetSourceRules(int device_index, const std::set<SourcePrefix>& sources);
+// Removes the rules of deleted devices, and with the last of them the rule for the main table.
+void RemoveUnusedSourceRules();
+
+}  // namespace suvi
