@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 DEFAULT_PROGRAM = Path(__file__).resolve().parents[1] / "build/bin/suvi"
 FLOW_COLUMNS = ["flow_id", "start_s", "src_host", "dst_host", "size_bytes", "rate_bps",
-                "packet_bytes", "burst_packets", "job", "after"]
+                "packet_bytes", "burst_packets", "job", "after", "dscp"]
 
 FlowRow = dict[str, Any]
 

@@ -1,4 +1,5 @@
 #include <iostream>
+#include <set>
 
 #include "base/text_file.h"
 #include "cli/command.h"
@@ -19,6 +20,21 @@ SizeDistribution LoadDistribution(const std::string& text) {
                  : SizeDistribution::GetBuiltIn(text);
 }
 
+// Returns the distinct kinds of a list with commas, in ascending order.
+std::vector<WorkloadKind> ParseBesideKinds(const std::string& text) {
+  std::set<WorkloadKind> kinds;
+  for (const std::string& name : CLI::detail::split(text, ',')) {
+    const auto& names = kEnumNames<WorkloadKind>;
+    const auto* entry = std::find(names.begin() + static_cast<size_t>(WorkloadKind::kCheckpoint),
+                                  names.end(), ToLower(Trim(name)));
+    if (entry == names.end()) {
+      throw InputError(fmt::format("expected checkpoint, rebuild or rpc, got {}", Quote(name)));
+    }
+    kinds.insert(static_cast<WorkloadKind>(entry - names.begin()));
+  }
+  return {kinds.begin(), kinds.end()};
+}
+
 class WorkloadCommand : public Command {
  public:
   explicit WorkloadCommand(CLI::App& app) {
@@ -35,7 +51,11 @@ class WorkloadCommand : public Command {
     AddIntegerOption(app, "--seed", options_.seed, 0, UINT64_MAX, "Random seed (default: 1)");
     AddIntegerOption(app, "--packet-bytes", options_.packet_bytes, 1,
                      kMaxHostMtu - kPacketHeaderBytes, "Payload of each packet (default: 1400)");
+    AddParsedOption(app, "--dscp", options_.dscp, ParseDscp,
+                    "DSCP of all flows (default: training AF41, checkpoint AF11, rebuild CS1, rpc "
+                    "CS5, others 0)");
     AddStepOptions(app);
+    AddTrainingOptions(app);
     AddScheduleOptions(app);
   }
 
@@ -45,6 +65,9 @@ class WorkloadCommand : public Command {
         throw InputError(fmt::format("{} does not apply to the workload {}", option->get_name(),
                                      GetName(kind_)));
       }
+    }
+    if (kind_ == kTraining && options_.load && options_.training.beside.empty()) {
+      throw InputError("--load does not apply to the workload training without --beside");
     }
     if (options_.skew > kMaxSkew) throw InputError("--skew must be at most 3");
     if (distribution_) options_.distribution = LoadDistribution(*distribution_);
@@ -67,10 +90,13 @@ class WorkloadCommand : public Command {
   }
 
   void AddStepOptions(CLI::App& app) {
-    const Kinds stepped = {kPermutation, kAllReduce, kAllToAll, kIncast};
-    Restrict(stepped, AddSizeOption(app, "--size", options_.size_bytes,
-                                    "Size of each flow (default: what fills --duration)")
-                          ->excludes("--duration"));
+    const Kinds stepped = {kPermutation, kAllReduce, kAllToAll, kIncast, kTraining};
+    Restrict(
+        stepped,
+        AddSizeOption(
+            app, "--size", options_.size_bytes,
+            "Size of each flow, or of a microbatch's activations (default: what fills --duration)")
+            ->excludes("--duration"));
     Restrict(stepped, AddIntegerOption(app, "--steps", options_.step_count, 1, kMaxFlowCount,
                                        "Number of dependent steps"));
     Restrict({kAllReduce, kAllToAll},
@@ -82,8 +108,37 @@ class WorkloadCommand : public Command {
              app.add_option("--distribution", distribution_,
                             fmt::format("Write sizes: {} or a CDF file",
                                         fmt::join(SizeDistribution::ListBuiltInNames(), ", "))));
-    Restrict({kStorage}, AddParsedOption(app, "--skew", options_.skew, ParseNumber,
-                                         "Zipf exponent of the racks' weights (default: 0.5)"));
+    Restrict({kStorage, kTraining, kCheckpoint, kRebuild, kRpc},
+             AddParsedOption(app, "--skew", options_.skew, ParseNumber,
+                             "Zipf exponent of the racks' and experts' weights (default: 0.5)"));
+  }
+
+  void AddTrainingOptions(CLI::App& app) {
+    constexpr uint32_t kMaxCount = 65'536;
+    TrainingOptions& training = options_.training;
+    const Kinds kinds = {kTraining};
+    const auto add_count = [&](const std::string& name, auto& value, uint32_t maximum,
+                               const std::string& description) {
+      Restrict(kinds, AddIntegerOption(app, name, value, 1, maximum, description));
+    };
+    add_count("--tp", training.tensor_count, kMaxGroupSize,
+              "Tensor parallelism (default: the ports of a server)");
+    add_count("--pp", training.stage_count, kMaxCount, "Pipeline stages (default: 1)");
+    add_count("--dp", training.data_count, kMaxCount,
+              "Data parallelism (default: what fills the hosts)");
+    add_count("--ep", training.expert_count, kMaxGroupSize,
+              "Expert parallelism, a divisor of --dp (default: 1)");
+    add_count("--microbatches", training.microbatch_count, kMaxCount,
+              "In each step (default: --pp)");
+    add_count("--layers", training.layer_count, kMaxCount, "Of each stage (default: 1)");
+    Restrict({kTraining}, AddSizeOption(app, "--gradient-size", training.gradient_bytes,
+                                        "Of each rank (default: twice a step's activations)"));
+    Restrict({kTraining}, AddDurationOption(app, "--compute", training.forward_time,
+                                            "Forward pass of a microbatch on one stage (default: a "
+                                            "third of its activations' transfer time)"));
+    Restrict({kTraining},
+             AddParsedOption(app, "--beside", training.beside, ParseBesideKinds,
+                             "Traffic on the job's hosts: any of checkpoint,rebuild,rpc"));
   }
 
   void AddScheduleOptions(CLI::App& app) {

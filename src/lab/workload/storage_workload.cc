@@ -1,8 +1,5 @@
 // Three-way replication: each write goes from a client to three replicas at once.
-#include <cmath>
-#include <numeric>
-
-#include "lab/workload/workload_builder.h"
+#include "lab/workload/skewed_hosts.h"
 
 namespace suvi {
 namespace {
@@ -11,40 +8,18 @@ constexpr size_t kReplicaCount = 3;
 // The client, then the replicas.
 using WriteHosts = std::vector<HostIndex>;
 
-// Draws hosts from racks with Zipf weights.
-class SkewedHosts {
- public:
-  explicit SkewedHosts(WorkloadBuilder& builder) : builder_(builder) {
-    std::vector<double> rack_weights(builder.topology.addresses.rack_count());
-    for (size_t rank = 0; rank < rack_weights.size(); ++rank) {
-      rack_weights[rank] = std::pow(static_cast<double>(rank + 1), -builder.options.skew);
-    }
-    builder.Shuffle(rack_weights);
-    double total = 0;
-    for (HostIndex host = 0; host < builder.host_count(); ++host) {
-      cumulative_weights_.push_back(total += rack_weights[builder.GetRack(host)]);
-    }
+// The hosts are in different racks if there are enough racks, and otherwise only different.
+void DrawWrite(const WorkloadBuilder& builder, SkewedHosts& skewed_hosts, WriteHosts& hosts) {
+  const bool has_enough_racks = builder.topology.addresses.rack_count() > kReplicaCount;
+  hosts.clear();
+  while (hosts.size() < std::min(kReplicaCount + 1, builder.host_count())) {
+    const HostIndex host = skewed_hosts.DrawHost();
+    const bool is_taken = std::ranges::any_of(hosts, [&](HostIndex other) {
+      return has_enough_racks ? builder.GetRack(other) == builder.GetRack(host) : other == host;
+    });
+    if (!is_taken) hosts.push_back(host);
   }
-
-  // The hosts are in different racks if there are enough racks, and otherwise only different.
-  void DrawWrite(WriteHosts& hosts) {
-    const bool has_enough_racks = builder_.topology.addresses.rack_count() > kReplicaCount;
-    hosts.clear();
-    while (hosts.size() < std::min(kReplicaCount + 1, builder_.host_count())) {
-      const double weight = builder_.random.DrawFraction() * cumulative_weights_.back();
-      const HostIndex host =
-          std::ranges::lower_bound(cumulative_weights_, weight) - cumulative_weights_.begin();
-      const bool is_taken = std::ranges::any_of(hosts, [&](HostIndex other) {
-        return has_enough_racks ? builder_.GetRack(other) == builder_.GetRack(host) : other == host;
-      });
-      if (!is_taken) hosts.push_back(host);
-    }
-  }
-
- private:
-  WorkloadBuilder& builder_;
-  std::vector<double> cumulative_weights_;
-};
+}
 
 // Returns the number of writes of `mean_size` that keep the busiest resource busy for
 // `limit_seconds`, from a sample.
@@ -54,7 +29,7 @@ double EstimateWriteCount(WorkloadBuilder& builder, SkewedHosts& skewed_hosts, d
   LoadMeter meter = builder.idle_meter;
   WriteHosts hosts;
   for (size_t write = 0; write < sample_count; ++write) {
-    skewed_hosts.DrawWrite(hosts);
+    DrawWrite(builder, skewed_hosts, hosts);
     for (const HostIndex replica : std::span(hosts).subspan(1)) {
       Flow flow = builder.MakeFlow(hosts[0], replica);
       flow.size_bytes = static_cast<uint64_t>(mean_size);
@@ -84,7 +59,7 @@ void AddStorage(WorkloadBuilder& builder) {
   WriteHosts hosts;
   bool is_full = false;
   for (size_t write = 0; !is_full || static_cast<double>(write) < min_write_count; ++write) {
-    skewed_hosts.DrawWrite(hosts);
+    DrawWrite(builder, skewed_hosts, hosts);
     const Duration start = FromSeconds(builder.random.DrawFraction() * duration_s);
     const auto drawn_size = static_cast<double>(sizes.DrawSize(builder.random));
     for (const HostIndex replica : std::span(hosts).subspan(1)) {

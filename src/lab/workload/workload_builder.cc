@@ -29,10 +29,13 @@ WorkloadBuilder::WorkloadBuilder(const Topology& fabric_topology,
       options(workload_options),
       idle_meter(topology),
       random(options.seed),
+      duration(options.duration),
+      load(options.load),
       host_racks_(ListHostRacks(topology)),
       packet_bytes_(options.packet_bytes.value_or(
           std::min<size_t>(kDefaultPacketBytes, topology.settings.host_mtu - kPacketHeaderBytes))) {
   if (host_count() < 2) throw InputError("a workload needs a topology with at least 2 hosts");
+  client_hosts = ListHosts();
 }
 
 std::vector<HostIndex> WorkloadBuilder::ListHosts() const {
@@ -41,8 +44,13 @@ std::vector<HostIndex> WorkloadBuilder::ListHosts() const {
   return hosts;
 }
 
+double WorkloadBuilder::GetPayloadRate(HostIndex host) const {
+  return GetHostLinkRate(topology, host).bytes_per_second() * packet_bytes_ /
+         static_cast<double>(packet_bytes_ + kFrameHeaderBytes);
+}
+
 Flow WorkloadBuilder::MakeFlow(HostIndex source, HostIndex destination) const {
-  return {.source = source, .destination = destination, .packet_bytes = packet_bytes_};
+  return {.source = source, .destination = destination, .packet_bytes = packet_bytes_, .dscp = options.dscp.value_or(default_dscp_)};
 }
 
 std::vector<Flow> WorkloadBuilder::DrawPermutation(std::vector<HostIndex> hosts) {
@@ -107,11 +115,11 @@ std::optional<double> WorkloadBuilder::FitFlowSize(std::span<const Flow> pattern
   return size == 0 ? std::nullopt : std::optional(static_cast<double>(size));
 }
 
-void WorkloadBuilder::AddFlow(Flow flow, double size_bytes, std::span<const Dependency> after) {
+FlowIndex WorkloadBuilder::AddFlow(Flow flow, double size_bytes, std::span<const Dependency> after) {
   flow.size_bytes = static_cast<uint64_t>(std::clamp(size_bytes, 1.0, 1e18));
   if (flow.rate_bps != 0) flow.rate_bps = std::max(std::round(flow.rate_bps), 1.0);
   ValidateFlow(flow, &topology);
-  flows.AddFlow(flow, after);
+  return flows.AddFlow(flow, after);
 }
 
 void WorkloadBuilder::CheckFlowCount(double flow_count) {

@@ -16,9 +16,13 @@ class WorkloadBuilder {
     return topology.switches[GetRack(host)].placement_group;
   }
   [[nodiscard]] Duration GetDuration(Duration default_duration = std::chrono::seconds(5)) const {
-    return options.duration.value_or(default_duration);
+    return duration.value_or(default_duration);
   }
   [[nodiscard]] std::vector<HostIndex> ListHosts() const;
+  // Returns the payload that the link of `host` carries in a second, in full packets.
+  [[nodiscard]] double GetPayloadRate(HostIndex host) const;
+  // For later calls of MakeFlow, unless the options have a DSCP.
+  void SetDefaultDscp(uint8_t dscp) { default_dscp_ = dscp; }
 
   // Unlike std::shuffle, this gives the same order with every standard library.
   template <typename Value>
@@ -38,7 +42,7 @@ class WorkloadBuilder {
                                                   double fluid_bytes) const;
 
   // Rounds `size_bytes` down, but not to zero.
-  void AddFlow(Flow flow, double size_bytes, std::span<const Dependency> after = {});
+  FlowIndex AddFlow(Flow flow, double size_bytes, std::span<const Dependency> after = {});
   // Throws InputError if `flow_count` exceeds kMaxFlowCount.
   static void CheckFlowCount(double flow_count);
 
@@ -47,10 +51,15 @@ class WorkloadBuilder {
   const LoadMeter idle_meter;
   Random random;
   FlowTable flows;
+  // These start as the options and all hosts. A training job sets them for the workloads beside it.
+  std::optional<Duration> duration;
+  std::optional<double> load;
+  std::vector<HostIndex> client_hosts;
 
  private:
   std::vector<RackId> host_racks_;
   uint16_t packet_bytes_;
+  uint8_t default_dscp_ = 0;
 };
 
 // In collective_workloads.cc.
@@ -66,5 +75,11 @@ void AddStep(WorkloadBuilder& builder);
 void AddSwing(WorkloadBuilder& builder);
 void AddBursts(WorkloadBuilder& builder);
 void AddMixed(WorkloadBuilder& builder);
+// In training_workload.cc.
+void AddTraining(WorkloadBuilder& builder);
+// In service_workloads.cc.
+void AddCheckpoint(WorkloadBuilder& builder);
+void AddRebuild(WorkloadBuilder& builder);
+void AddRpc(WorkloadBuilder& builder);
 
 }  // namespace suvi
