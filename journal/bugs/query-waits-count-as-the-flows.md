@@ -1,7 +1,9 @@
-# The page took a query's wait for its flow's (open)
+# The page took a query's wait for its flow's
 
 - **Found by**: `test_merged_run_shows_a_wait_on_another_machine`, with 300 ms of delay on both uplinks of the destination's rack. It failed in 16 of 24 runs.
 - **Symptom**: a one-packet flow took 2.2 s. The page said "for the window at tor-0-0" or "waits too short to be sampled", and did not name the delay.
-- **Cause**: the delay took the uplinks down, so the notice waited at the other machine's ToR. The sender cannot read that ToR's custody, and sent a query. A query has its flow's 5-tuple, so its sampled waits count as the flow's, and the notice's waits count only after the flow's last one.
-- **Not tried**: a sample that says whether its packet was a query. The sampler would have to read the hosts' payload, or the hosts would have to record when each flow's last byte arrived.
-- **Tests**: the test of two machines has that delay as an expected failure, and also 60 ms, which keeps the links up and passed 24 of 24 runs. `test_delay_that_takes_links_down_is_named` has the former delay on one simulated machine, where no query is sent.
+- **Cause**: the page inferred when a flow's data had arrived, from the end of its last sampled wait. The delay took the uplinks down, so the notice waited at the other machine's ToR. The sender cannot read that ToR's custody, and sent a query.
+  A query has its flow's 5-tuple, so its waits moved the inferred arrival to the end of the flow, and hid the notice's.
+- **Fix**: the notice carries the time at which the last packet arrived, in its unused 31 bits, and `flows.csv` has it as `delivered_s`. Before that time only the data's waits count, and after it only the notice's, or else the query's. The inference is gone.
+- **Rejected**: a flag for queries in the sample, which needs the switch to know the hosts' packets; and the time of the first query, which would have left the inference in place for all other flows.
+- **Tests**: the test above, and `TheNoticeAndTheAnswerToAQueryCarryTheDeliveryTime`.

@@ -161,8 +161,7 @@ def test_real_processes_show_a_pause(fabric, tmp_path: Path) -> None:
     assert flow["detail"].startswith("pause tor-1-0")
 
 
-@pytest.mark.parametrize("delay", ["60ms", pytest.param("300ms", marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="in most runs, a query's wait hides the fault"))])
+@pytest.mark.parametrize("delay", ["60ms", "300ms"])
 def test_merged_run_shows_a_wait_on_another_machine(make_fabric, tmp_path: Path,
                                                     delay: str) -> None:
     machines = start_two_machines(make_fabric)

@@ -63,9 +63,9 @@ uint64_t ComputeRowDigest(std::span<const FlowResult> flows, std::string_view fl
     const size_t id_size = flow_ids.find('\0');
     sum += HashFields(HashOutcome(flow), XXH3_64bits(flow_ids.data(), id_size), flow.sent_packets,
                       flow.ideal_time.count(), flow.first_send.count(), flow.last_send.count());
-    // Results before 0.5.0 have only unmarked flows of the default class.
-    if (flow.dscp != 0 || flow.traffic_class != kDefaultClass) {
-      sum += HashFields(HashOutcome(flow), flow.dscp, flow.traffic_class);
+    // Results before 0.5.0 lack these columns.
+    if (flow.delivery != kNoTime || flow.dscp != 0 || flow.traffic_class != kDefaultClass) {
+      sum += HashFields(HashOutcome(flow), flow.delivery.count(), flow.dscp, flow.traffic_class);
     }
     flow_ids.remove_prefix(id_size + 1);
   }

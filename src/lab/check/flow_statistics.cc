@@ -9,8 +9,6 @@
 namespace suvi {
 namespace {
 
-constexpr ClassSet kAllClasses = (1U << kTrafficClassCount) - 1;
-
 // Summarizes `get_value` of the completed flows in `classes`.
 template <typename Getter>
 DistributionStatistics SummarizeFlows(std::span<const FlowResult> flows, Getter get_value,

@@ -33,6 +33,8 @@ struct FlowResult {
   TrafficClass traffic_class = kDefaultClass;
   // An index into RunResult::jobs.
   JobIndex job = kNoJob;
+  // When its last packet arrived; kNoTime unless it completed, and in results before 0.5.0.
+  Duration delivery = kNoTime;
 };
 
 // Of the completed flows.

@@ -28,7 +28,7 @@ namespace {
 
 constexpr std::string_view kFlowsHeader =
     "flow_id,start_s,finish_s,fct_s,ideal_fct_s,slowdown,src_host,dst_host,size_bytes,job,status,"
-    "first_send_s,last_send_s,sent_packets,dscp,class\n";
+    "first_send_s,last_send_s,sent_packets,delivered_s,dscp,class\n";
 constexpr auto kFlowStateNames =
     std::to_array<std::string_view>({"not_started", "interrupted", "completed", "incomplete"});
 
@@ -61,7 +61,9 @@ void AppendRow(const FlowResult& result, const FlowTable& flows, fmt::memory_buf
                  kFlowStateNames[static_cast<size_t>(result.state)]);
   AppendTime(result.first_send, row);
   AppendTime(result.last_send, row);
-  fmt::format_to(fmt::appender(row), FMT_COMPILE("{},{},{}\n"), result.sent_packets, result.dscp,
+  fmt::format_to(fmt::appender(row), FMT_COMPILE("{},"), result.sent_packets);
+  AppendTime(result.delivery, row);
+  fmt::format_to(fmt::appender(row), FMT_COMPILE("{},{}\n"), result.dscp,
                  kTrafficClassNames[result.traffic_class]);
 }
 
@@ -110,6 +112,7 @@ bool ReadFlows(const std::filesystem::path& path, RunResult& result) {
     kCompletionTime,
     kStatus,
     kJob,
+    kDelivery,
     kDscp,
     kClass
   };
@@ -126,7 +129,8 @@ bool ReadFlows(const std::filesystem::path& path, RunResult& result) {
                                                       {"fct_s"},
                                                       {"status"},
                                                       {"job"},
-                                                      {"dscp"},
+                                                      {"delivered_s"},
+{"dscp"},
                                                       {"class"}});
   const size_t last_host = result.evidence.topology.addresses.host_count() - 1;
   absl::flat_hash_map<std::string_view, JobIndex> jobs;
@@ -147,6 +151,7 @@ bool ReadFlows(const std::filesystem::path& path, RunResult& result) {
     result.flow_ids.append(row.GetText(kId)).push_back('\0');
     FlowResult& flow = result.flows.back();
     if (const auto job = jobs.find(row.GetText(kJob)); job != jobs.end()) flow.job = job->second;
+    flow.delivery = get_time(kDelivery);
     if (row.HasValue(kDscp)) flow.dscp = row.GetInteger(kDscp, 0, kDscpCount - 1);
     if (row.HasValue(kClass)) {
       const auto* name = std::ranges::find(kTrafficClassNames, row.GetText(kClass));

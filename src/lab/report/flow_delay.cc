@@ -4,6 +4,7 @@
 
 #include "lab/check/wait_monitor.h"
 #include "lab/report/outage_backlog.h"
+#include "lab/workload/class_queues.h"
 #include "lab/workload/host_frames.h"
 #include "lab/workload/load_meter.h"
 
@@ -102,33 +103,29 @@ class DelayClaims {
   std::map<uint32_t, Duration> link_times_;
 };
 
-// For an instant after the flow's last send.
-Wait LocateTailWait(const WaitLocator& data, const WaitLocator& notice, const FlowResult& flow,
-                    Duration time, Duration recovery_time) {
-  if (const std::optional<Wait> outage = data.FindOutage(time)) return *outage;
-  if (const std::optional<Wait> wait = data.FindPacketWait(time)) return *wait;
-  const bool may_have_arrived = time >= data.GetLastWaitEnd();
-  const auto mark_notice = [](Wait wait) {
-    wait.site.is_notice = true;
-    return wait;
-  };
-  if (const auto wait = may_have_arrived ? notice.FindPacketWait(time) : std::nullopt) {
-    return mark_notice(*wait);
-  }
+// For an instant after the flow's last send, at which `locator`'s packets were on their way.
+std::optional<Wait> FindTailWait(const WaitLocator& locator, const FlowResult& flow, Duration time,
+                                 Duration recovery_time) {
+  if (const std::optional<Wait> outage = locator.FindOutage(time)) return outage;
+  if (const std::optional<Wait> wait = locator.FindPacketWait(time)) return wait;
   // The last frames, or the notice, can be in the socket of a paused port.
-  if (data.GetPausedShare(time) > 0) return data.ExplainPause(time);
-  if (may_have_arrived && notice.GetPausedShare(time) > 0) {
-    return mark_notice(notice.ExplainPause(time));
-  }
+  if (locator.GetPausedShare(time) > 0) return locator.ExplainPause(time);
   // Routes return some time after an outage, and a ToR that stops takes no sample.
-  if (const auto outage = data.FindOutage(std::max(time - recovery_time, flow.start))) {
-    return *outage;
+  if (const auto outage = locator.FindOutage(std::max(time - recovery_time, flow.start))) {
+    return outage;
   }
   // If many packets have the same wait, only some are sampled.
-  const Duration tail_time = flow.finish - flow.last_send;
-  if (const std::optional<Wait> wait = data.FindChannelWait(time, tail_time)) return *wait;
-  const auto wait = may_have_arrived ? notice.FindChannelWait(time, tail_time) : std::nullopt;
-  return wait ? mark_notice(*wait) : Wait();
+  return locator.FindChannelWait(time, flow.finish - flow.last_send);
+}
+
+Wait LocateTailWait(const WaitLocator& data, const WaitLocator& notice, const FlowResult& flow,
+                    Duration time, Duration recovery_time) {
+  if (time < flow.delivery) return FindTailWait(data, flow, time, recovery_time).value_or(Wait());
+  std::optional<Wait> wait = FindTailWait(notice, flow, time, recovery_time);
+  // A lost notice is replaced by the answer to a query, which has the flow's 5-tuple.
+  if (!wait) wait = data.FindPacketWait(time);
+  if (wait) wait->site.is_notice = true;
+  return wait.value_or(Wait());
 }
 
 }  // namespace
@@ -176,6 +173,7 @@ SourceLoad DelayAnalyzer::MeasureSourceLoad(const FlowResult& flow) const {
   const Duration end = std::max(flow.last_send, flow.start + Duration(1));
   SourceLoad load;
   double max_bytes = 0;
+  ClassSet lower_classes = 0;
   double bytes = CountFrameBytes(flow);
   for (const uint32_t index : host_flows_[flow.source]) {
     const FlowResult& other = result_.flows[index];
@@ -187,11 +185,20 @@ SourceLoad DelayAnalyzer::MeasureSourceLoad(const FlowResult& flow) const {
     if (overlap <= Duration::zero()) continue;
     ++load.flow_count;
     bytes += CountFrameBytes(other) * ToSeconds(overlap) / ToSeconds(other_end - other.first_send);
-    // It sends one packet of each flow in turn.
-    max_bytes +=
-        CountFrameBytes(other) * std::min(1.0 * flow.sent_packets / other.sent_packets, 1.0);
+    // It sends higher classes first, and one packet of each flow of a class in turn.
+    if (other.traffic_class < flow.traffic_class) {
+      max_bytes += CountFrameBytes(other);
+    } else if (other.traffic_class == flow.traffic_class) {
+      max_bytes +=
+          CountFrameBytes(other) * std::min(1.0 * flow.sent_packets / other.sent_packets, 1.0);
+    } else {
+      lower_classes |= GetClassBit(other.traffic_class);
+    }
   }
   load.max_time = rate.GetTransferTime(max_bytes);
+  VisitClasses(lower_classes, [&](TrafficClass index) {
+    load.max_time += Scale(end - flow.start, evidence_.topology.classes.minimum_shares[index] / 100.0);
+  });
   load.utilization = std::min(bytes / rate.GetBytesIn(end - flow.start), 1.0);
   return load;
 }

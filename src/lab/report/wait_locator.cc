@@ -136,12 +136,6 @@ Wait WaitLocator::ExplainPause(Duration time) const {
       .value_or(Wait{{CauseKind::kPausedPort, kPortPause, source_}});
 }
 
-Duration WaitLocator::GetLastWaitEnd() const {
-  Duration end = Duration::min();
-  for (const WaitSpan* span : flow_spans_) end = std::max(end, span->end);
-  return end;
-}
-
 std::optional<Wait> WaitLocator::FindLastLoss() const {
   std::optional<Wait> last;
   for (const WaitSpan* span : flow_spans_) {

@@ -90,8 +90,6 @@ class WaitLocator {
   // Returns what the packets waited for that had filled the buffer of the source's port.
   [[nodiscard]] Wait ExplainPause(Duration time) const;
   [[nodiscard]] bool IsInIngressQueue(Duration time) const;
-  // Returns when the flow's last sampled wait ended; Duration::min() without one.
-  [[nodiscard]] Duration GetLastWaitEnd() const;
   // Returns the link on which the flow last lost a copy that had to be sent again.
   [[nodiscard]] std::optional<Wait> FindLastLoss() const;
   // From now on the losses and the delay of `wire` rank below any queue.

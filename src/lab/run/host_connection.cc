@@ -6,6 +6,7 @@
 #include "core/wire/byte_io.h"
 #include "core/wire/ipv4.h"
 #include "daemon/io/socket_calls.h"
+#include "lab/workload/class_queues.h"
 
 namespace suvi {
 namespace {
@@ -43,38 +44,45 @@ HostConnection::HostConnection(TrafficHost& host, std::string socket_path, Rate 
     : host_(host),
       socket_path_(std::move(socket_path)),
       send_buffer_size_(GetSendBufferSize(link_rate, batch_interval)),
-      batch_interval_(batch_interval) {}
+      batch_interval_(batch_interval), separate_classes_(0) {}
+
+FileDescriptor HostConnection::Connect(TrafficClass /*traffic_class*/) const {
+  FileDescriptor connection(
+      CheckSystemCall(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+  SetSocketOption(connection, SOL_SOCKET, SO_SNDBUF, send_buffer_size_);
+  if (ConnectUnixSocket(connection, socket_path_) == 0) return connection;
+  // The ToR is dead or starting, or its backlog is full.
+  if (errno != ECONNREFUSED && errno != ENOENT && errno != EAGAIN) {
+    CheckSystemCall(-1, socket_path_.c_str());
+  }
+  return {};
+}
 
 void HostConnection::ConnectIfDue(TimePoint now) {
-  if (socket_.is_open() || now < retry_time_) return;
-  FileDescriptor socket(
-      CheckSystemCall(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
-  SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, send_buffer_size_);
-  if (ConnectUnixSocket(socket, socket_path_) < 0) {
-    // The ToR is dead or starting, or its backlog is full.
-    if (errno != ECONNREFUSED && errno != ENOENT && errno != EAGAIN) {
-      CheckSystemCall(-1, socket_path_.c_str());
-    }
+  if (socket().is_open() || now < retry_time_) return;
+  outputs_[kDefaultClass].socket = Connect(kDefaultClass);
+  if (socket().is_open()) {
+    host_.SetConnected(now, true);
+  } else {
     retry_time_ = now + kReconnectInterval;
-    return;
   }
-  socket_ = std::move(socket);
-  host_.SetConnected(now, true);
 }
 
 void HostConnection::Disconnect(TimePoint now) {
-  socket_ = {};
+  for (Output& output : outputs_) {
+    output.socket = {};
+    output.written_size = 0;
+  }
   partial_input_.clear();
-  written_size_ = 0;
   retry_time_ = now + kReconnectInterval;
   host_.SetConnected(now, false);
 }
 
 void HostConnection::ReadFrames(TimePoint now, MutableBytes buffer) {
-  while (socket_.is_open()) {
+  while (socket().is_open()) {
     std::ranges::copy(partial_input_, buffer.begin());
     const MutableBytes space = buffer.subspan(partial_input_.size());
-    const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
+    const ssize_t size = recv(socket().get(), space.data(), space.size(), 0);
     if (size < 0 && errno == EAGAIN) return;
     // A Unix socket reports its end or ECONNRESET only after the data before it.
     if (size <= 0) return Disconnect(now);
@@ -90,40 +98,62 @@ void HostConnection::ReadFrames(TimePoint now, MutableBytes buffer) {
   }
 }
 
-size_t HostConnection::Send(Bytes frames) {
-  // After an error the frames wait, and ReadFrames notices the end of the connection.
-  const ssize_t size = send(socket_.get(), frames.data() + written_size_,
-                            frames.size() - written_size_, MSG_NOSIGNAL);
-  if (size > 0) written_size_ += size;
-  size_t complete_size = written_size_ == frames.size() ? written_size_ : 0;
+size_t HostConnection::Output::Send(Bytes frames) {
+  // After an error the frames wait, and ReadFrames notices the end of the main connection.
+  const ssize_t size = send(socket.get(), frames.data() + written_size,
+                            frames.size() - written_size, MSG_NOSIGNAL);
+  if (size > 0) written_size += size;
+  size_t complete_size = written_size == frames.size() ? written_size : 0;
   while (const size_t record_size =
-             GetRecordSize(frames.first(written_size_).subspan(complete_size))) {
+             GetRecordSize(frames.first(written_size).subspan(complete_size))) {
     complete_size += record_size;
   }
-  written_size_ -= complete_size;
+  written_size -= complete_size;
   return complete_size;
+}
+
+ClassSet HostConnection::GetWritableClasses() const {
+  if (!socket().is_open()) return 0;
+  const bool is_main_paused = (paused_outputs_ & GetClassBit(kDefaultClass)) != 0;
+  return (is_main_paused ? separate_classes_ : kAllClasses) & ~paused_outputs_;
+}
+
+void HostConnection::RetryUnsentFrames() {
+  VisitClasses(paused_outputs_, [&](TrafficClass index) {
+    std::vector<uint8_t>& frames = outputs_[index].unsent_frames;
+    frames.erase(frames.begin(), frames.begin() + Send(index, frames));
+    if (!frames.empty()) return;
+    paused_outputs_ &= ~GetClassBit(index);
+    // Thousands of hosts would each keep the memory of two batches.
+    frames.shrink_to_fit();
+  });
+}
+
+size_t HostConnection::Send(TrafficClass index, Bytes frames) {
+  Output& output = outputs_[index];
+  if (!output.socket.is_open()) output.socket = Connect(index);
+  return output.socket.is_open() ? output.Send(frames) : 0;
 }
 
 void HostConnection::WriteFrames(TimePoint now, MutableBytes buffer) {
   host_.HandleTimers(now);
-  if (!socket_.is_open()) return;
-  if (!unsent_frames_.empty()) {
-    const size_t sent_size = Send(unsent_frames_);
-    unsent_frames_.erase(unsent_frames_.begin(), unsent_frames_.begin() + sent_size);
-    // Thousands of hosts would each keep the memory of two batches.
-    if (unsent_frames_.empty()) unsent_frames_.shrink_to_fit();
-  }
-  for (bool is_buffer_full = true; is_buffer_full && unsent_frames_.empty();) {
+  if (!socket().is_open()) return;
+  RetryUnsentFrames();
+  const auto select_output = [&]() -> std::optional<TrafficClass> {
+    const std::optional<TrafficClass> index = host_.SelectClass(now, GetWritableClasses());
+    return index && (separate_classes_ & GetClassBit(*index)) == 0 ? kDefaultClass : index;
+  };
+  // Each write has consecutive frames of one output.
+  while (const std::optional<TrafficClass> index = select_output()) {
     size_t size = 0;
-    while (!(is_buffer_full = size + kLengthPrefixSize + kMaxHostFrameBytes > buffer.size())) {
-      const uint32_t frame_size = host_.PollFrame(now, buffer.subspan(size + kLengthPrefixSize));
-      if (frame_size == 0) break;
+    do {
+      const uint32_t frame_size = host_.WriteFrame(now, buffer.subspan(size + kLengthPrefixSize));
       StoreInteger<uint32_t>(&buffer[size], frame_size);
       size += kLengthPrefixSize + frame_size;
-    }
-    if (size == 0) break;
-    const Bytes rest = buffer.first(size).subspan(Send(buffer.first(size)));
-    unsent_frames_.assign(rest.begin(), rest.end());
+    } while (size + kLengthPrefixSize + kMaxHostFrameBytes <= buffer.size() && select_output() == index);
+    const Bytes rest = buffer.first(size).subspan(Send(*index, buffer.first(size)));
+    outputs_[*index].unsent_frames.assign(rest.begin(), rest.end());
+    if (!rest.empty()) paused_outputs_ |= GetClassBit(*index);
   }
   // The ToR reads once per batch, so a timer costs less than a wake-up for each of its reads.
   // Paused hosts share its expiries, since each pass of their loop polls all sockets.
@@ -132,16 +162,21 @@ void HostConnection::WriteFrames(TimePoint now, MutableBytes buffer) {
 }
 
 void HostConnection::Close(TimePoint now) {
-  if (!socket_.is_open()) return;
-  int unread_size = 0;
-  CheckSystemCall(ioctl(socket_.get(), SIOCOUTQ, &unread_size), "SIOCOUTQ");
-  if (unread_size > 0 || !unsent_frames_.empty()) Disconnect(now);
-  socket_ = {};
+  if (!socket().is_open()) return;
+  bool has_unread_frames = is_paused();
+  for (Output& output : outputs_) {
+    if (!output.socket.is_open()) continue;
+    int unread_size = 0;
+    CheckSystemCall(ioctl(output.socket.get(), SIOCOUTQ, &unread_size), "SIOCOUTQ");
+    has_unread_frames |= unread_size > 0;
+    output.socket = {};
+  }
+  if (has_unread_frames) Disconnect(now);
 }
 
 TimePoint HostConnection::GetDeadline() const {
-  if (socket_.is_open() && unsent_frames_.empty()) return host_.GetDeadline(true);
-  return std::min(retry_time_, host_.GetDeadline(false));
+  const TimePoint deadline = host_.GetDeadline(GetWritableClasses());
+  return socket().is_open() && !is_paused() ? deadline : std::min(retry_time_, deadline);
 }
 
 }  // namespace suvi

@@ -138,7 +138,7 @@ void SimulatedSwitch::Kill() {
     port.blocked_size = 0;
     if (counters->host_ports[index].rx_frames.Get() >
         std::exchange(port.handled_frame_index, std::nullopt).value_or(UINT64_MAX)) {
-      port.connections.front()->to_switch.ReadFrame();
+      port.connections.front()->GetInput(port.handled_class).ReadFrame();
     }
   }
 }
@@ -407,28 +407,36 @@ void SimulatedSwitch::UpdateOutputConnection(HostPortIndex port) {
   host_port.output = std::move(connection);
 }
 
+ClassSet SimulatedSwitch::GetReadyClasses(HostPortIndex port, const SimulatedConnection& connection) const {
+  const ClassSet waiting = connection.GetWaitingClasses();
+  if (waiting == 0) return 0;
+  if (connection.separate_classes != 0) return waiting & core_->GetReadableClasses(port);
+  return core_->CanReadFrame(port) ? waiting : 0;
+}
+
 void SimulatedSwitch::ReadHostPort(HostPortIndex port) {
-  auto& connections = host_ports_[port].connections;
-  std::optional<uint64_t>& frame_index = host_ports_[port].handled_frame_index;
-  for (; !connections.empty(); connections.pop_front()) {
+  HostPort& host_port = host_ports_[port];
+  for (auto& connections = host_port.connections; !connections.empty(); connections.pop_front()) {
     SimulatedConnection& connection = *connections.front();
-    const size_t free_space = connection.to_switch.GetFreeSpace();
-    while (core_->CanReadFrame(port)) {
-      const std::optional<Bytes> frame = connection.to_switch.PeekFrame();
-      if (!frame) break;
-      frame_index = shared_state_.counters().host_ports[port].rx_frames.Get();
-      core_->HandleFrame(port, *frame, now_ + clock_offset_,
-                         /*is_stale=*/&connection != host_ports_[port].output.get());
-      frame_index.reset();
+    const auto frame_count = work_.host_frames;
+    while (const ClassSet ready = GetReadyClasses(port, connection)) {
+      host_port.handled_class = host_port.scheduler.Select(ready);
+      StreamPipe& pipe = connection.GetInput(host_port.handled_class);
+      const Bytes frame = pipe.PeekFrame().value();
+      host_port.handled_frame_index = shared_state_.counters().host_ports[port].rx_frames.Get();
+      core_->HandleFrame(port, frame, now_ + clock_offset_,
+                         /*is_stale=*/&connection != host_port.output.get());
+      host_port.handled_frame_index.reset();
+      host_port.scheduler.Charge(host_port.handled_class, frame.size(), ready, config_.classes.minimum_shares);
       ++work_.host_frames;
-      work_.bytes += frame->size();
-      connection.to_switch.ReadFrame();
+      work_.bytes += frame.size();
+      pipe.ReadFrame();
     }
-    if (connection.to_switch.GetFreeSpace() > free_space) {
+    if (work_.host_frames > frame_count) {
       WakeHost(port);
       ++work_.host_transfers;
     }
-    if (!connection.is_closed || connection.to_switch.PeekFrame()) return;
+    if (!connection.is_closed || connection.GetWaitingClasses() != 0) return;
   }
 }
 
@@ -438,7 +446,7 @@ bool SimulatedSwitch::IsHostPortReady(HostPortIndex port) const {
   if (host_port.CanResumeWrite()) return true;
   if (host_port.connections.empty()) return false;
   const SimulatedConnection& connection = *host_port.connections.front();
-  return connection.to_switch.PeekFrame() ? core_->CanReadFrame(port) : connection.is_closed;
+  return connection.GetWaitingClasses() != 0 ? GetReadyClasses(port, connection) != 0 : connection.is_closed;
 }
 
 void SimulatedSwitch::WakeHost(HostPortIndex port) {

@@ -118,6 +118,9 @@ class SimulatedSwitch : private SwitchOutput {
     size_t blocked_size = 0;
     // While the core handles the first frame of the oldest connection: rx_frames before that.
     std::optional<uint64_t> handled_frame_index;
+    TrafficClass handled_class = kDefaultClass;
+    // Chooses among the pipes of a connection.
+    ClassScheduler scheduler;
 
     [[nodiscard]] bool CanResumeWrite() const {
       return blocked_size > 0 && output->to_host.GetFreeSpace() >= blocked_size;
@@ -146,6 +149,8 @@ class SimulatedSwitch : private SwitchOutput {
   void ResetHostPorts(size_t first_port);
   void ReadDatagrams();
   void UpdateOutputConnection(HostPortIndex port);
+  // Returns the classes of `connection` whose next frames the core takes now.
+  [[nodiscard]] ClassSet GetReadyClasses(HostPortIndex port, const SimulatedConnection& connection) const;
   void ReadHostPort(HostPortIndex port);
   [[nodiscard]] bool IsHostPortReady(HostPortIndex port) const;
   void WakeHost(HostPortIndex port);

@@ -42,4 +42,12 @@ std::optional<Bytes> StreamPipe::ReadFrame() {
   return frame;
 }
 
+ClassSet SimulatedConnection::GetWaitingClasses() const {
+  ClassSet classes = to_switch.PeekFrame() ? GetClassBit(kDefaultClass) : 0;
+  for (size_t index = 0; index < class_pipes.size(); ++index) {
+    if (class_pipes[index].PeekFrame()) classes |= GetClassBit(index);
+  }
+  return classes;
+}
+
 }  // namespace suvi

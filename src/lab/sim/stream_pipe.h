@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/traffic_class.h"
 #include "base/units.h"
 
 namespace suvi {
@@ -42,7 +43,21 @@ struct SimulatedConnection {
   SimulatedConnection(size_t to_switch_capacity, size_t to_host_capacity)
       : to_switch(to_switch_capacity), to_host(to_host_capacity) {}
 
+  // Gives each of `classes` an input pipe of its own, as a stream host's class connections do.
+  void SeparateClasses(ClassSet classes) {
+    separate_classes = classes;
+    if (classes != 0) class_pipes.assign(kTrafficClassCount, to_switch);
+  }
+  [[nodiscard]] StreamPipe& GetInput(TrafficClass traffic_class) {
+    return (separate_classes & GetClassBit(traffic_class)) != 0 ? class_pipes[traffic_class] : to_switch;
+  }
+  // The classes whose pipes have a frame. That of `to_switch` is the default one.
+  [[nodiscard]] ClassSet GetWaitingClasses() const;
+
   StreamPipe to_switch;
+  ClassSet separate_classes = 0;
+  // Empty, or indexed by TrafficClass.
+  std::vector<StreamPipe> class_pipes;
   StreamPipe to_host;
   bool is_closed = false;
   // Set, with is_closed, when the port is removed: the ToR never reads the rest of to_switch.

@@ -2,6 +2,7 @@
 
 #include "core/wire/ipv4.h"
 #include "emulation/ideal_driver.h"
+#include "lab/workload/class_queues.h"
 
 namespace suvi {
 namespace {
@@ -44,20 +45,29 @@ TimePoint TrafficDriver::RunHost(HostIndex index, TimePoint now) {
   }
   if (!connection) {
     connection = fabric_.ConnectHost(index);
-    if (connection) host.SetConnected(now, true);
+    if (connection) {
+ connection->SeparateClasses(host.GetSeparateClasses());
+ host.SetConnected(now, true);
+}
   }
   host.HandleTimers(now);
 
-  const auto is_writable = [&] {
-    return connection && connection->to_switch.GetFreeSpace() >= max_write_size_;
+  if (!connection) return host.GetDeadline(0);
+
+  const auto get_writable_classes = [&] {
+    const auto has_room = [&](const StreamPipe& pipe) { return pipe.GetFreeSpace() >= max_write_size_; };
+    ClassSet classes = has_room(connection->to_switch) ? kAllClasses & ~connection->separate_classes : 0;
+    VisitClasses(connection->separate_classes, [&](TrafficClass traffic_class) {
+      if (has_room(connection->GetInput(traffic_class))) classes |= GetClassBit(traffic_class);
+    });
+    return classes;
   };
   std::array<uint8_t, kMaxHostFrameBytes> buffer;
-  while (is_writable()) {
-    const size_t size = host.PollFrame(now, buffer);
-    if (size == 0) break;
-    connection->to_switch.WriteFrame(Bytes(buffer).first(size));
+  while (const auto traffic_class = host.SelectClass(now, get_writable_classes())) {
+    const size_t size = host.WriteFrame(now, buffer);
+    connection->GetInput(*traffic_class).WriteFrame(Bytes(buffer).first(size));
   }
-  return host.GetDeadline(is_writable());
+  return host.GetDeadline(get_writable_classes());
 }
 
 }  // namespace suvi

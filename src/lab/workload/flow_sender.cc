@@ -167,12 +167,17 @@ void FlowSender::HandleNotice(const Notice& notice, Duration now) {
       GetRecord(flow).sent_packets != context_.flows[flow].GetPacketCount()) {
     return;
   }
-  if (notice.value != 0 && GetRecord(flow).state == FlowState::kStarted) {
+  SenderRecord& record = GetRecord(flow);
+  const FlowOutcome outcome(notice.value);
+  if (outcome.is_answer() && record.state == FlowState::kStarted) {
     destinations_[notice.peer].unlimited_query_time = now + 2 * context_.query_interval;
   }
   if (notice.kind == NoticeKind::kIncomplete) {
     const std::scoped_lock lock(context_.gap_mutex);
     context_.records.loss_notice_times.try_emplace(flow, now);
+  } else if (record.state != FlowState::kCompleted) {
+    // The destination can have another clock.
+    record.delivery = std::clamp(outcome.GetDeliveryTime(now), record.last_send, now);
   }
   EndFlow(flow,
           notice.kind == NoticeKind::kCompleted ? FlowState::kCompleted : FlowState::kIncomplete,
@@ -224,9 +229,9 @@ void FlowSender::DiscardEndedOutcomes() {
   }
 }
 
-void FlowSender::AbandonReadyFlows(Duration now) {
-  while (ready_classes() != 0) {
-    EndFlow(ready_flows_.Pop(std::countr_zero(ready_classes())), FlowState::kIncomplete, now);
+void FlowSender::AbandonReadyFlows(TrafficClass traffic_class, Duration now) {
+  while (ready_flows_.HasWaiting(traffic_class)) {
+    EndFlow(ready_flows_.Pop(traffic_class), FlowState::kIncomplete, now);
   }
 }
 

@@ -36,8 +36,8 @@ class FlowSender {
   [[nodiscard]] ClassSet ready_classes() const { return ready_flows_.waiting(); }
   // `traffic_class` must be in ready_classes. Returns the frame's size.
   size_t WriteFrame(TrafficClass traffic_class, Duration now, MutableBytes buffer);
-  // Ends the ready flows as incomplete.
-  void AbandonReadyFlows(Duration now);
+  // Ends the ready flows of `traffic_class` as incomplete.
+  void AbandonReadyFlows(TrafficClass traffic_class, Duration now);
   // Returns when ActivateFlows or HandleOverdueFlows next has work, or Duration::max().
   [[nodiscard]] Duration GetDeadline() const;
 

@@ -24,7 +24,7 @@ namespace suvi {
 
 enum class NoticeKind : uint8_t {
   kQuery,       // Asks for the outcome of flow `subject`, in order behind that flow's data.
-  kCompleted,   // All packets of flow `subject` arrived. `value` is 1 in answer to a query.
+  kCompleted,   // All packets of flow `subject` arrived. `value` is a FlowOutcome.
   kIncomplete,  // A query arrived, and packets of flow `subject` did not.
   kPing,
   kPong,
@@ -41,6 +41,29 @@ struct Notice {
   HostIndex peer = 0;
   uint32_t subject = 0;
   uint32_t value = 0;
+};
+
+// The `value` of kCompleted and kIncomplete: | delivery time (31 bits) | is_answer (1 bit) |.
+class FlowOutcome {
+ public:
+  FlowOutcome() = default;
+  explicit FlowOutcome(uint32_t value) : value_(value) {}
+  // `time` is when the flow's last packet arrived.
+  static FlowOutcome FromDelivery(Duration time) { return FlowOutcome(time / kTimeUnit << 1); }
+
+  [[nodiscard]] uint32_t Encode(bool is_answer) const { return value_ | uint32_t{is_answer}; }
+  // The notice answers a query.
+  [[nodiscard]] bool is_answer() const { return (value_ & 1) != 0; }
+  // Times repeat after 9 minutes. Returns the one nearest to `now`.
+  [[nodiscard]] Duration GetDeliveryTime(Duration now) const {
+    const auto offset = static_cast<int32_t>((value_ & ~1U) - FromDelivery(now).value_) / 2;
+    return (now / kTimeUnit + offset) * kTimeUnit;
+  }
+
+ private:
+  static constexpr Duration kTimeUnit{256};
+
+  uint32_t value_ = 0;
 };
 
 struct DataPacket {

@@ -31,6 +31,8 @@ struct SenderRecord {
   Duration last_send = kNoTime;
   // When the completion notice arrived; kNoTime unless `state` is kCompleted.
   Duration finish = kNoTime;
+  // When the last packet arrived, according to that notice.
+  Duration delivery = kNoTime;
   uint32_t sent_packets = 0;
   FlowState state = FlowState::kNotStarted;
   TrafficClass traffic_class = kDefaultClass;

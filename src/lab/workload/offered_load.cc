@@ -91,27 +91,31 @@ double ComputeFairShare(std::vector<double> backlogs, double capacity) {
 // Keyed by the destination rack, and indexed by bin.
 using DestinationLoads = std::map<RackId, std::vector<uint64_t>>;
 
-// Adds what a host link that carries `capacity` bytes in each bin sends of `curves`.
-void AddDepartures(std::map<RackId, ArrivalCurve>& curves, double capacity, size_t bin_count,
-                   DestinationLoads& loads) {
+// Keyed by the destination rack.
+using ArrivalCurves = std::map<RackId, ArrivalCurve>;
+
+// Adds what a host link sends of the `curves` of one class, and subtracts it from `capacities`, the
+// bytes that the higher classes leave in each bin.
+void AddDepartures(ArrivalCurves& curves, std::vector<double>& capacities, DestinationLoads& loads) {
   struct Queue {
     ArrivalCurve& curve;
     std::vector<uint64_t>& departures;
   };
   std::vector<Queue> queues;
   for (auto& [destination, curve] : curves) {
-    queues.push_back({curve, loads.try_emplace(destination, bin_count).first->second});
+    queues.push_back({curve, loads.try_emplace(destination, capacities.size()).first->second});
   }
   std::vector<double> backlogs(queues.size());
-  for (size_t bin = 0; bin < bin_count; ++bin) {
+  for (size_t bin = 0; bin < capacities.size() && !queues.empty(); ++bin) {
     for (size_t index = 0; index < queues.size(); ++index) {
       backlogs[index] += queues[index].curve.TakeArrivals(bin);
     }
-    const double share = ComputeFairShare(backlogs, capacity);
+    const double share = ComputeFairShare(backlogs, std::max(capacities[bin], 0.0));
     for (size_t index = 0; index < queues.size(); ++index) {
       const double departed = std::clamp(std::round(backlogs[index]), 0.0, share);
       queues[index].departures[bin] += static_cast<uint64_t>(departed);
       backlogs[index] -= departed;
+      capacities[bin] -= departed;
     }
   }
 }
@@ -148,14 +152,16 @@ void ComputeOfferedLoad(const Topology& topology, const FlowTable& flows, HostRe
     for (HostIndex host = first_hosts[rack]; host < first_hosts[rack + 1]; ++host) {
       if (host_flows[host].empty()) continue;
       const Rate link_rate = GetHostLinkRate(topology, host);
-      std::map<RackId, ArrivalCurve> curves;
+      PerClass<ArrivalCurves> class_curves;
       for (const FlowIndex flow : host_flows[host]) {
+ ArrivalCurves& curves = class_curves[records.senders[flow].traffic_class];
         const auto curve =
             curves.try_emplace(racks[flows[flow].destination], bin_count, records.bin_width).first;
         AddFlow(flows[flow], records.senders[flow].scheduled_start, link_rate, records,
                 curve->second);
       }
-      AddDepartures(curves, link_rate.GetBytesIn(records.bin_width), bin_count, loads);
+      std::vector<double> capacities(bin_count, link_rate.GetBytesIn(records.bin_width));
+      for (ArrivalCurves& curves : class_curves) AddDepartures(curves, capacities, loads);
     }
     pair_loads[rack] = RecordLoads(rack, loads, records.rack_load[rack]);
   });

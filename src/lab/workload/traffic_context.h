@@ -15,6 +15,8 @@ struct ReceiveState {
   uint32_t last_delay_us = 0;
   // Its send time, modulo 2^32; zero if packets are too small to carry one.
   uint32_t last_send_us = 0;
+  // Once the flow is complete.
+  FlowOutcome outcome;
 };
 
 // The part of one host's state that other threads access.
@@ -45,6 +47,8 @@ struct TrafficContext {
   TrafficOptions options;
   const HostPlacement placement;
   const FrameCodec codec;
+  // See TrafficHost::GetSeparateClasses.
+  ClassSet separate_classes = 0;
   // How long a host waits for a notice before it asks, and the period of later attempts.
   const Duration query_interval;
   // The greatest that the fabric has had during the run. Only the driver's main thread uses it.

@@ -39,8 +39,8 @@ class TrafficHost::Implementation {
     if (is_connected == std::exchange(is_connected_, is_connected)) return;
     must_announce_ = is_connected;
     if (is_connected) {
-      blocked_since_ = Duration::max();
-      is_port_dead_ = has_received_frame_ = false;
+      MarkWritable(kAllClasses);
+      has_received_frame_ = false;
     } else {
       const std::scoped_lock lock(context_.port_failure_mutex);
       context_.records.port_failures.push_back({now, index_, has_received_frame_});
@@ -92,12 +92,12 @@ class TrafficHost::Implementation {
   void HandleTimers(Duration now) {
     const bool was_idle = sender_.ready_classes() == 0;
     sender_.ActivateFlows(now);
-    if (sender_.ready_classes() != 0) {
       // An idle link earns no credit, not even since a flow was due: the ToR serializes a frame
       // from when it reads it, so the excess would stay queued there for as long as the flow lasts.
-      if (was_idle) link_clock_.AdvanceTo(TimePoint(now));
-      blocked_since_ = std::min(blocked_since_, now);
-    }
+    if (was_idle && sender_.ready_classes() != 0) link_clock_.AdvanceTo(TimePoint(now));
+    VisitClasses(sender_.ready_classes() & ~blocked_classes_,
+                 [&](TrafficClass index) { blocked_times_[index] = now; });
+    blocked_classes_ |= sender_.ready_classes();
     sender_.HandleOverdueFlows(now);
     if (now >= next_poll_time_) {
       const int64_t round_index = now / context_.query_interval;
@@ -108,34 +108,48 @@ class TrafficHost::Implementation {
     held_time_ =
         context_.custody.GetHeldTime(index_, std::nullopt, now - context_.tracker.silence_timeout())
             .value_or(Duration::zero());
-    if (now >= GetAbandonTime()) {
-      is_port_dead_ = true;
-      sender_.AbandonReadyFlows(now);
-    }
+    VisitClasses(GetBlockedReadyClasses(), [&](TrafficClass index) {
+      if (now < GetAbandonTime(index)) return;
+      dead_classes_ |= GetClassBit(index);
+      sender_.AbandonReadyFlows(index, now);
+    });
   }
 
-  size_t PollFrame(Duration now, MutableBytes buffer) {
-    if (!is_connected_) return 0;
-    blocked_since_ = Duration::max();
-    is_port_dead_ = false;
-    if (!HasFrame() || now < GetSendTime()) return 0;
-    const size_t frame_size = WriteFrame(now, buffer);
+  std::optional<TrafficClass> SelectClass(Duration now, ClassSet writable) {
+    if (!is_connected_) return std::nullopt;
+    MarkWritable(writable);
+    candidates_ = GetWaitingClasses() & writable;
+    if (candidates_ == 0 || now < GetSendTime()) return std::nullopt;
+    return IsArpNext() ? kDefaultClass : scheduler_.Select(candidates_);
+  }
+
+  size_t WriteFrame(Duration now, MutableBytes buffer) {
+    size_t frame_size = 0;
+    if (IsArpNext()) {
+      must_announce_ = false;
+      frame_size = context_.codec.WriteArp(index_, std::exchange(arp_request_, std::nullopt), buffer);
+    } else {
+      const TrafficClass traffic_class = scheduler_.Select(candidates_);
+      frame_size = WritePacket(traffic_class, now, buffer);
+      scheduler_.Charge(traffic_class, frame_size, candidates_, context_.topology.classes.minimum_shares);
+    }
     link_clock_.AdvanceTo(TimePoint(now - lead_time_));
     link_clock_.Append(link_rate_.GetExactTransferTime(static_cast<double>(frame_size)));
     return frame_size;
   }
 
-  [[nodiscard]] Duration GetDeadline(bool is_port_writable) const {
-    const Duration deadline = std::min({sender_.GetDeadline(), next_poll_time_, GetAbandonTime()});
-    if (is_port_writable && is_connected_) {
-      return HasFrame() ? std::min(deadline, GetSendTime()) : deadline;
-    }
-    // HandleTimers has yet to note that the port is blocked.
-    if (sender_.ready_classes() != 0 && blocked_since_ == Duration::max()) {
-      return std::min(deadline, GetLinkFreeTime() + context_.query_interval);
+  [[nodiscard]] Duration GetDeadline(ClassSet writable) const {
+    if (!is_connected_) writable = 0;
+    Duration deadline = std::min({sender_.GetDeadline(), next_poll_time_, GetAbandonTime()});
+    if ((GetWaitingClasses() & writable) != 0) deadline = std::min(deadline, GetSendTime());
+    // HandleTimers has yet to note that a class is blocked.
+    if ((sender_.ready_classes() & ~writable & ~blocked_classes_) != 0) {
+      deadline = std::min(deadline, GetLinkFreeTime() + context_.query_interval);
     }
     return deadline;
   }
+
+  [[nodiscard]] ClassSet separate_classes() const { return context_.separate_classes; }
 
  private:
   static constexpr int kReportsPerSilenceTimeout = 4;
@@ -150,11 +164,20 @@ class TrafficHost::Implementation {
   }
 
   [[nodiscard]] ClassSet GetWaitingClasses() const {
-    return notices_.waiting() | sender_.ready_classes() | sender_.request_classes();
+    return notices_.waiting() | sender_.ready_classes() | sender_.request_classes() |
+           (HasArp() ? GetClassBit(kDefaultClass) : 0);
+  }
+  [[nodiscard]] bool HasArp() const { return must_announce_ || arp_request_; }
+  [[nodiscard]] bool IsArpNext() const {
+    return HasArp() && (candidates_ & GetClassBit(kDefaultClass)) != 0;
   }
 
-  [[nodiscard]] bool HasFrame() const {
-    return must_announce_ || arp_request_ || GetWaitingClasses() != 0;
+  void MarkWritable(ClassSet classes) {
+    blocked_classes_ &= ~classes;
+    dead_classes_ &= ~classes;
+  }
+  [[nodiscard]] ClassSet GetBlockedReadyClasses() const {
+    return sender_.ready_classes() & blocked_classes_;
   }
 
   [[nodiscard]] Duration GetLinkFreeTime() const {
@@ -165,29 +188,24 @@ class TrafficHost::Implementation {
 
   // A connected port that takes nothing may be backpressure, as long as any data still arrives or
   // its ToR holds packets.
-  [[nodiscard]] Duration GetAbandonTime() const {
-    if (sender_.ready_classes() == 0 || blocked_since_ == Duration::max()) return Duration::max();
+  [[nodiscard]] Duration GetAbandonTime(TrafficClass traffic_class) const {
+    const Duration blocked_time = blocked_times_[traffic_class];
     const Duration last_progress_time =
-        is_connected_ && !is_port_dead_
+        is_connected_ && (dead_classes_ & GetClassBit(traffic_class)) == 0
             ? context_.tracker.ExtendByCustody(
-                  std::max(blocked_since_, context_.last_delivery_time.Get()), held_time_)
-            : blocked_since_;
+                  std::max(blocked_time, context_.last_delivery_time.Get()), held_time_)
+            : blocked_time;
     return last_progress_time + context_.tracker.silence_timeout();
   }
-
-  size_t WriteFrame(Duration now, MutableBytes buffer) {
-    if (std::exchange(must_announce_, false) || arp_request_) {
-      return context_.codec.WriteArp(index_, std::exchange(arp_request_, std::nullopt), buffer);
-    }
-    ++totals_.sent_packets;
-    const ClassSet waiting = GetWaitingClasses();
-    const TrafficClass traffic_class = scheduler_.Select(waiting);
-    const size_t frame_size = WritePacket(traffic_class, now, buffer);
-    scheduler_.Charge(traffic_class, frame_size, waiting, context_.topology.classes.minimum_shares);
-    return frame_size;
+  [[nodiscard]] Duration GetAbandonTime() const {
+    Duration time = Duration::max();
+    VisitClasses(GetBlockedReadyClasses(),
+                 [&](TrafficClass index) { time = std::min(time, GetAbandonTime(index)); });
+    return time;
   }
 
   size_t WritePacket(TrafficClass traffic_class, Duration now, MutableBytes buffer) {
+    ++totals_.sent_packets;
     const std::optional<Notice> notice = notices_.HasWaiting(traffic_class)
                                              ? notices_.Pop(traffic_class)
                                              : sender_.PollRequest(traffic_class, now);
@@ -264,13 +282,16 @@ class TrafficHost::Implementation {
   bool must_announce_ = false;
   // On the present connection.
   bool has_received_frame_ = false;
-  // Set from the time that flows are abandoned until the port takes a frame.
-  bool is_port_dead_ = false;
+  // Those that have had a ready flow and have not been writable, since their `blocked_times_`.
+  ClassSet blocked_classes_ = 0;
+  // Those whose flows were abandoned, until they are writable.
+  ClassSet dead_classes_ = 0;
+  // Among which SelectClass has last chosen.
+  ClassSet candidates_ = 0;
   std::optional<ArpRequest> arp_request_;
   // When the frames written so far will have crossed the link. Hosts connect before time zero.
   SerializationClock link_clock_{TimePoint(Duration::min() / 2)};
-  // Since when a flow has been ready with no call of PollFrame.
-  Duration blocked_since_ = Duration::max();
+  PerClass<Duration> blocked_times_ = {};
   Duration next_poll_time_ = Duration::max();
   // When a late packet or a query last showed that data waits for this host.
   Duration last_delay_time_ = Duration::min();
@@ -306,12 +327,18 @@ void TrafficHost::HandleTimers(TimePoint now) {
   implementation_->HandleTimers(now - implementation_->start_time());
 }
 
-size_t TrafficHost::PollFrame(TimePoint now, MutableBytes buffer) {
-  return implementation_->PollFrame(now - implementation_->start_time(), buffer);
+std::optional<TrafficClass> TrafficHost::SelectClass(TimePoint now, ClassSet writable) {
+  return implementation_->SelectClass(now - implementation_->start_time(), writable);
 }
 
-TimePoint TrafficHost::GetDeadline(bool is_port_writable) const {
-  const Duration deadline = implementation_->GetDeadline(is_port_writable);
+size_t TrafficHost::WriteFrame(TimePoint now, MutableBytes buffer) {
+  return implementation_->WriteFrame(now - implementation_->start_time(), buffer);
+}
+
+ClassSet TrafficHost::GetSeparateClasses() const { return implementation_->separate_classes(); }
+
+TimePoint TrafficHost::GetDeadline(ClassSet writable) const {
+  const Duration deadline = implementation_->GetDeadline(writable);
   return deadline == Duration::max() ? kNever : implementation_->start_time() + deadline;
 }
 

@@ -124,13 +124,17 @@ TrafficSession::TrafficSession(const Topology& topology, const FlowTable& flows,
     : context_(std::make_unique<TrafficContext>(topology, flows, std::move(options))),
       hosts_(topology.addresses.host_count()) {
   const HostPlacement& placement = context_->placement;
+  ClassSet classes = 0;
   for (FlowIndex flow = 0; flow < flows.size(); ++flow) {
     const HostIndex source = flows[flow].source;
+    const TrafficClass traffic_class = context_->codec.GetFlowClass(flow);
+    classes |= GetClassBit(traffic_class);
     if (!placement.IsLocal(source)) continue;
     ++local_flow_count_;
-    context_->records.senders[flow].traffic_class = context_->codec.GetFlowClass(flow);
+    context_->records.senders[flow].traffic_class = traffic_class;
     if (flows.GetDependencies(flow).empty()) context_->independent_flows[source].push_back(flow);
   }
+  if (std::popcount(classes) > 1) context_->separate_classes = classes & ~GetClassBit(kDefaultClass);
   for (HostIndex host = 0; host < hosts_.size(); ++host) {
     if (placement.IsLocal(host)) hosts_[host] = std::make_unique<TrafficHost>(*context_, host);
   }

@@ -54,7 +54,7 @@ class IdealNetwork {
     while (!in_flight_.empty() || !std::ranges::all_of(sessions_, is_finished)) {
       TimePoint next = in_flight_.empty() ? kNever : in_flight_.begin()->first;
       for (const auto& [index, host] : hosts_) {
-        next = std::min(next, host->GetDeadline(index != blocked_host));
+        next = std::min(next, host->GetDeadline(GetWritableClasses(index)));
       }
       if (next.time_since_epoch() > std::chrono::minutes(20)) throw OperationError("the run hangs");
       now_ = std::max(now_, next);
@@ -70,12 +70,17 @@ class IdealNetwork {
   std::function<void(Packet&)> on_send = [](Packet&) {};
   // Records the held pairs of `rack` for the scan at `time`. Without it, the hosts see no ToR.
   std::function<void(RackId rack, CustodyStatus& status, TimePoint time)> scan_custody;
-  // Its port takes no frame.
+  // Its port takes no frame of `blocked_classes`.
   std::optional<HostIndex> blocked_host;
+  ClassSet blocked_classes = kAllClasses;
   // The first batch from this time on clears `blocked_host`.
   Duration unblock_time = Duration::max();
 
  private:
+  [[nodiscard]] ClassSet GetWritableClasses(HostIndex index) const {
+    return index == blocked_host ? kAllClasses & ~blocked_classes : kAllClasses;
+  }
+
   void ScanCustody() {
     while (scan_custody && scan_time_ + kScanInterval <= now_) {
       scan_time_ += kScanInterval;
@@ -94,8 +99,8 @@ class IdealNetwork {
     }
     for (const auto& [index, host] : hosts_) {
       host->HandleTimers(now_);
-      if (index == blocked_host) continue;
-      while (const size_t size = host->PollFrame(now_, buffer_)) {
+      while (host->SelectClass(now_, GetWritableClasses(index))) {
+        const size_t size = host->WriteFrame(now_, buffer_);
         if (buffer_[13] == 0x06) continue;  // ARP.
         Packet packet{index, {buffer_.begin(), buffer_.begin() + size}};
         on_send(packet);

@@ -203,7 +203,8 @@ TEST(RemoteProgressTest, QueriesTakeLessOfASlowPortThanData) {
   // The port takes 50 frames a second, and none arrives within 10 s.
   for (TimePoint now; now.time_since_epoch() < seconds(10); now += std::chrono::milliseconds(20)) {
     host.HandleTimers(now);
-    ASSERT_GT(host.PollFrame(now, buffer), 0);
+    ASSERT_TRUE(host.SelectClass(now, kAllClasses));
+    host.WriteFrame(now, buffer);
   }
   const uint64_t notice_count = host.totals().sent_notices;
   EXPECT_LT(notice_count, host.totals().sent_packets - notice_count);

@@ -30,6 +30,29 @@ TEST(TrafficHost, PacesAtTheLinkRateAndStartsDependentsAfterTheirDelay) {
   EXPECT_LE(records.GetLongestDeliveryGap(), std::chrono::microseconds(1));
 }
 
+TEST(TrafficHost, TheNoticeAndTheAnswerToAQueryCarryTheDeliveryTime) {
+  for (const int lost_count : {0, 1}) {
+    // The start is past the period of the notice's time field.
+    IdealNetwork network(ParseRows("a,700,0,40,1400,,,,,\n"));
+    network.on_send = [notice_count = 0, lost_count](Packet& packet) mutable {
+      if (packet.source == 40 && notice_count++ < lost_count) packet.delays.clear();
+    };
+    const SenderRecord sender = network.Run().senders[0];
+    EXPECT_NEAR(ToSeconds(sender.delivery), 700 + ToSeconds(IdealNetwork::kDelay), 256e-9);
+    EXPECT_EQ(sender.finish > seconds(701), lost_count == 1);
+  }
+}
+
+TEST(TrafficHost, ABlockedClassDelaysNoOtherAndDoesNotHangTheRun) {
+  IdealNetwork network(ParseMarkedRows("step,0,0,41,1400000,AF31\nbulk,0,0,40,1400000,CS1\n"));
+  network.blocked_host = 0;
+  network.blocked_classes = GetClassBit(kTrainingClass);
+  const HostRecords records = network.Run();
+  EXPECT_EQ(records.senders[0].state, FlowState::kIncomplete);
+  EXPECT_NEAR(ToSeconds(records.senders[1].finish), 1000 * kFrameSeconds + kRoundTripSeconds,
+              kToleranceSeconds);
+}
+
 TEST(TrafficHost, TakesTurnsPacketByPacket) {
   const HostRecords records =
       IdealNetwork(ParseRows("elephant,0,0,40,14000000,,,,,\nsmall,0.1,0,41,14000,,,,,\n")).Run();
@@ -38,7 +61,7 @@ TEST(TrafficHost, TakesTurnsPacketByPacket) {
 }
 
 TEST(TrafficHost, AHigherClassGoesFirstAndLeavesTheMinimumShare) {
-  IdealNetwork network(ParseMarkedRows("bulk,0,0,40,14000000,CS1\nstep,0.1,0,41,1400000,AF31\n"));
+  IdealNetwork network(ParseMarkedRows("bulk,0,0,40,14000000,CS1\nstep,0.1,0,44,1400000,AF31\n"));
   std::map<std::pair<HostIndex, int>, int> counts;
   network.on_send = [&](Packet& packet) { ++counts[{packet.source, packet.frame[15] >> 2}]; };
   const HostRecords records = network.Run();
@@ -46,9 +69,12 @@ TEST(TrafficHost, AHigherClassGoesFirstAndLeavesTheMinimumShare) {
               0.1 + 1000 / 0.98 * kFrameSeconds + kRoundTripSeconds, 3 * kToleranceSeconds);
   EXPECT_NEAR(ToSeconds(records.senders[0].finish), 11000 * kFrameSeconds + kRoundTripSeconds,
               kToleranceSeconds);
+  // In the bin from 150 ms on, the higher class is offered the whole link.
+  ASSERT_EQ(records.pair_loads.size(), 2);
+  EXPECT_EQ(records.pair_loads[0].offered_bytes[3], 0);
   // Each completion notice has its flow's DSCP.
   EXPECT_EQ(counts,
-            (decltype(counts){{{0, 8}, 10000}, {{0, 26}, 1000}, {{40, 8}, 1}, {{41, 26}, 1}}));
+            (decltype(counts){{{0, 8}, 10000}, {{0, 26}, 1000}, {{40, 8}, 1}, {{44, 26}, 1}}));
 }
 
 TEST(TrafficHost, FollowsTheFlowsRateAndRecordsTheLoad) {
