@@ -52,6 +52,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/ids.h"
+#include "base/traffic_class.h"
 #include "base/units.h"
 
 namespace suvi {
@@ -87,6 +88,12 @@ inline std::string GetPermitFileName(const std::string& switch_name) {
 inline std::string GetInputFileName(const std::string& switch_name, size_t port) {
   return switch_name + "." + std::to_string(port) + ".input";
 }
+// For the input of a stream port's connections with `traffic_class`.
+inline std::filesystem::path GetClassInputPath(std::filesystem::path input_path,
+                                               TrafficClass traffic_class) {
+  if (traffic_class == kDefaultClass) return input_path;
+  return input_path.replace_extension(std::string(kTrafficClassNames[traffic_class]) + ".input");
+}
 inline std::string GetControlSocketName(SwitchLabel label) {
   return "c" + std::to_string(label) + ".sock";
 }
@@ -99,7 +106,10 @@ inline void RemoveCustodyFile(const std::filesystem::path& run_directory,
                               const std::string& switch_name) {
   std::filesystem::remove(run_directory / GetCustodyFileName(switch_name));
   for (size_t port = 0; port < kMaxHostsPerRack; ++port) {
-    std::filesystem::remove(run_directory / GetInputFileName(switch_name, port));
+    for (TrafficClass traffic_class = 0; traffic_class < kTrafficClassCount; ++traffic_class) {
+      std::filesystem::remove(
+          GetClassInputPath(run_directory / GetInputFileName(switch_name, port), traffic_class));
+    }
   }
 }
 

@@ -61,7 +61,10 @@ std::unique_ptr<HostPortIo> SwitchDriver::OpenPort(HostPortIndex port, bool is_s
                                                    HostIoState inherited_state) {
   return OpenHostPort(
       config_, GetPortStorage(port),
-      [this, port](const FlowKey& flow) { return core_.CanReadFrameFor(port, flow.destination); },
+      [this, port](const FlowKey& flow, TrafficClass traffic_class) {
+        return (core_.GetReadableClasses(port) & GetClassBit(traffic_class)) != 0 &&
+               core_.CanReadFrameFor(port, flow.destination, traffic_class);
+      },
       is_start, std::move(inherited_state));
 }
 
@@ -139,7 +142,7 @@ SwitchDriver::WakeUp SwitchDriver::WaitForBatch(TimePoint deadline) {
   control_.AddToPoll(poll_set_);
   holders_.AddToPoll(poll_set_);
   for (size_t port = 0; port < hosts_.size(); ++port) {
-    hosts_[port].port->AddToPoll(poll_set_, core_.CanReadFrame(port));
+    hosts_[port].port->AddToPoll(poll_set_, core_.GetReadableClasses(port));
   }
 
   WakeUp wake_up{GetMonotonicTime()};
@@ -228,8 +231,9 @@ bool SwitchDriver::ReadHostPorts() {
 size_t SwitchDriver::ReadFrames(HostPortIndex port) {
   HostPortIo& host_port = *hosts_[port].port;
   size_t footprint = 0;
-  while (footprint < kPortQuantum && core_.CanReadFrame(port)) {
-    const std::optional<Bytes> frame = host_port.ReadFrame();
+  for (ClassSet classes = 0;
+       footprint < kPortQuantum && (classes = core_.GetReadableClasses(port)) != 0;) {
+    const std::optional<Bytes> frame = host_port.ReadFrame(classes);
     if (!frame) break;
     CaptureBytes({.is_host_port = true, .port = port}, false, *frame);
     core_.HandleFrame(port, *frame, host_port.input_time(), host_port.IsInputStale());
@@ -244,7 +248,10 @@ bool SwitchDriver::HasPendingHostWork() const {
   for (size_t port = 0; port < hosts_.size(); ++port) {
     const HostAttachment& host = hosts_[port];
     if (host.connection_id != host.port->connection_id()) return true;
-    if (host.port->HasBufferedFrame() && core_.CanReadFrame(port)) return true;
+    if (!host.port->HasBufferedFrame(kAllClasses)) continue;
+    const ClassSet classes = core_.GetReadableClasses(port);
+    if (classes == kAllClasses || (classes != 0 && host.port->HasBufferedFrame(classes)))
+      return true;
   }
   return false;
 }

@@ -38,6 +38,8 @@ class SwitchDriver final : private SwitchOutput {
     std::shared_ptr<PortReload> reload;
     // While the port has a TAP device.
     HolderClient::Handle held_device;
+    // The SourcePermits::step_count at the port's last MarkInput.
+    uint64_t marked_step_count = 0;
   };
 
   struct WakeUp {

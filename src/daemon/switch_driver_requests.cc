@@ -1,6 +1,5 @@
 // The methods of SwitchDriver that serve the control requests of daemon_interface.h.
 #include <fmt/core.h>
-#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -50,29 +49,12 @@ nlohmann::json FormatMapJson(const FabricMap& map) {
   return {{"switches", std::move(switches)}};
 }
 
-size_t GetMaxUnreadSize(const HostPortIo& host_port, SharedState state, size_t port) {
-  ProcessCommits& commits = state.process_commits();
-  size_t unread_size = 0;
-  if (host_port.is_tap()) {
-    unread_size = commits.ports[port].tap.Get().frame_count * kMaxFrameSize;
-    // Linux does not report the length of the device's queue.
-    if (host_port.HasDeviceInput()) unread_size += kTapQueueLength * kMaxFrameSize;
-  } else {
-    if (host_port.HasBufferedFrame()) unread_size = host_port.GetBufferedSize();
-    // The call fails for the listener.
-    for (const FileDescriptor& socket : host_port.ExportState().descriptors) {
-      if (int size = 0; ioctl(socket.get(), FIONREAD, &size) == 0) unread_size += size;
-    }
-  }
-  return unread_size;
-}
-
 nlohmann::json FormatPortJson(const HostPortIo& host_port, SharedState state, size_t port) {
   return {{"is_open", dynamic_cast<const FailedHostPort*>(&host_port) == nullptr},
           {"is_tap", host_port.is_tap()},
           {"has_tap_device", host_port.has_tap_device()},
           {"read_size", state.counters().host_ports[port].GetReadSize()},
-          {"max_unread_size", GetMaxUnreadSize(host_port, state, port)}};
+          {"max_unread_size", host_port.GetMaxUnreadSize()}};
 }
 
 }  // namespace
@@ -131,8 +113,6 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
   }
 }
 
-// A stream port is read in order. A TAP port serves its flows in turn, so it must become empty
-// once.
 void SwitchDriver::RecordInputEnds() {
   SourcePermits& permits = state_.counters().source_permits;
   const uint64_t step_count = permits.step_count.Get();
@@ -141,12 +121,16 @@ void SwitchDriver::RecordInputEnds() {
   for (size_t port = 0; port < hosts_.size(); ++port) {
     SourcePermits::InputEnd& end = permits.input_ends[port];
     if (end.step_count.Get() == step_count || !permits.HasPort(port)) continue;
-    const size_t unread_size = GetMaxUnreadSize(*hosts_[port].port, state_, port);
-    if (hosts_[port].reload || (hosts_[port].port->is_tap() && unread_size > 0)) {
+    HostAttachment& host = hosts_[port];
+    if (std::exchange(host.marked_step_count, host.reload ? 0 : step_count) != step_count) {
+      host.port->MarkInput();
+    }
+    const std::optional<size_t> unread_size = host.port->FindMarkedInputEnd();
+    if (host.reload || !unread_size) {
       has_all_ends = false;
       continue;
     }
-    end.offset.Set(state_.counters().host_ports[port].GetReadSize() + unread_size);
+    end.offset.Set(state_.counters().host_ports[port].GetReadSize() + *unread_size);
     end.step_count.Set(step_count);
   }
   if (has_all_ends) recorded_step_count_ = step_count;

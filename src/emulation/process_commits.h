@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include "base/switch_counters.h"
+#include "base/traffic_class.h"
 #include "core/custody/custody_interface.h"
 
 namespace suvi {
@@ -78,8 +79,13 @@ struct StreamPosition {
 
 // See FrameBuffer.
 struct StreamInputCommit {
-  // The port's rx_frames before the input's first frame.
+  [[nodiscard]] uint64_t CountTakenFrames(uint64_t port_rx_frames) const {
+    return taken_count + (is_suspended ? 0 : port_rx_frames - std::min(rx_frames, port_rx_frames));
+  }
+
+  // The port's rx_frames after the input's first `taken_count` frames.
   uint64_t rx_frames = 0;
+  uint64_t taken_count = 0;
   uint64_t skip_size = 0;
   // The input is at the start of read_buffer since this read. If it is zero, the input is at the
   // start of the file, and has `checksum`.
@@ -91,7 +97,16 @@ struct StreamInputCommit {
   StreamPosition end;
   // ProcessCommits::read_message.msg_len more bytes follow.
   bool is_reading = false;
+  // The frames that the port has counted since are of another class's connection.
+  bool is_suspended = false;
   RefusalUpdate refusals;
+};
+
+// Of a stream port's connections with one class.
+struct StreamCommits {
+  DoubleBuffer<StreamInputCommit> input;
+  // The holders' id of the connection to which `input` belongs.
+  Counter entry_id;
 };
 
 // The tx_packets and tx_bytes of a TAP device, which the kernel raises within each read.
@@ -170,7 +185,7 @@ struct TapRemovalCommit {
 struct PortCommits {
   // See holder_protocol.h. Zero if the port has no descriptors.
   Counter base_entry_id;
-  DoubleBuffer<StreamInputCommit> stream;
+  PerClass<StreamCommits> streams;
   DoubleBuffer<TapInputCommit> tap;
   DoubleBuffer<TapLossCommit> tap_loss;
   DoubleBuffer<TapRemovalReport> tap_removal_report;
@@ -179,8 +194,7 @@ struct PortCommits {
   Counter tap_write_count;
   // An upper bound on the packets that the connected stream client has yet to read.
   Counter unread_packet_count;
-  // The holders' ids of the connections to which `stream` and unread_packet_count belong.
-  Counter input_entry_id;
+  // The holders' id of the connection to which unread_packet_count belongs.
   Counter output_entry_id;
   // The core knows of the newest connection, so the stored MAC address is that client's.
   SharedValue<bool> is_connection_reported;
@@ -196,7 +210,7 @@ struct ProcessCommits {
   // Completes the ports' last commits. Call it before anything else counts a refusal.
   void RedoRefusals(SwitchCounters& counters) {
     for (PortCommits& port : ports) {
-      port.stream.Get().refusals.Apply(counters);
+      for (StreamCommits& stream : port.streams) stream.input.Get().refusals.Apply(counters);
       port.tap.Get().refusals.Apply(counters);
       port.tap_loss.Get().refusals.Apply(counters);
       port.tap_removal.Get().refusals.Apply(counters);

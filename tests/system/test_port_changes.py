@@ -126,3 +126,23 @@ def test_queued_frames_outlast_the_revocation_of_their_source(make_fabric) -> No
         wait_until(lambda: fabric.get_totals()["in_custody"] == 0)
         send_numbers(sender, address, [60], size=4)
         wait_until(lambda: fabric.get_totals()["refused"]["invalid_source"] == 1)
+
+
+def test_source_is_revoked_although_its_port_never_becomes_empty(make_fabric) -> None:
+    graph = {"switches": {"tor-0": 1, "tor-1": 1},
+             "links": [{"link": "tor-0:tor-1", "rate": "1Mbit"}],
+             "settings": {"ingress_buffer": "4"}}
+    fabric = start_graph(make_fabric(), hosts=[{"host": 0, "sources": ["10.9.0.0/16"]}], **graph)
+    _, address = add_namespaces(fabric, 0, 1)
+    run_ip(get_namespace(fabric, 0), "address add 10.9.0.1/32 dev lo")
+    with open_udp_socket(get_namespace(fabric, 0), "10.9.0.1") as sender:
+        send_numbers(sender, address, range(100))
+        apply_graph(fabric, **graph)
+
+        def send_until_refused() -> bool:
+            # The link needs 0.5 s for these.
+            send_numbers(sender, address, range(40))
+            return fabric.get_totals()["refused"]["invalid_source"] > 0
+
+        wait_until(send_until_refused)
+    assert fabric.get_totals()["accepted"] >= 100

@@ -171,8 +171,8 @@ def test_udp_flows_with_one_destination_use_several_queues(fabric: Fabric) -> No
     assert len(list_used_queues(get_namespace(fabric, 0))) > 1
 
 
-@pytest.mark.parametrize("destination_count", [13, pytest.param(17, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="protocols other than TCP share 13 queues"))])
+@pytest.mark.parametrize("destination_count", [15, pytest.param(17, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="protocols other than TCP share 15 queues"))])
 def test_waiting_udp_flows_with_different_destinations_use_different_queues(
         fabric: Fabric, destination_count: int) -> None:
     add_namespaces(fabric, 0)
@@ -180,7 +180,7 @@ def test_waiting_udp_flows_with_different_destinations_use_different_queues(
     with open_socket(get_namespace(fabric, 0)) as sender:
         # All these addresses have the same first choice.
         for index in range(destination_count):
-            send_numbers(sender, f"10.7.1.{2 + 13 * index}", [0])
+            send_numbers(sender, f"10.7.1.{2 + 14 * index}", [0])
     assert len(list_used_queues(get_namespace(fabric, 0))) == destination_count
 
 

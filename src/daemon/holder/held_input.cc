@@ -3,6 +3,7 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include "daemon/io/class_connection.h"
 #include "daemon/io/descriptor_passing.h"
 #include "daemon/io/frame_cursor.h"
 
@@ -26,14 +27,14 @@ uint64_t CountQueuedFrames(const FileDescriptor& socket, const StreamPosition& p
 
 uint64_t CountHeldFrames(const HostIoState& state, const PortStorage& storage) {
   if (state.is_tap || state.descriptors.empty()) return 0;
-  storage.CommitStreamRead();
-  const StreamPosition& position = storage.port_commits().stream.Get().end;
   uint64_t frame_count = WaitForInput(state.descriptors[0], 0) ? 1 : 0;
   for (size_t index = 0; index < state.connection_ids.size(); ++index) {
-    const bool was_read =
-        state.connection_ids[index] == storage.port_commits().input_entry_id.Get();
-    frame_count +=
-        CountQueuedFrames(state.descriptors[index + 1], was_read ? position : StreamPosition());
+    const FileDescriptor& socket = state.descriptors[index + 1];
+    const PortStorage class_storage = storage.SelectStreamClass(GetConnectionClass(socket));
+    class_storage.CommitStreamRead();
+    StreamCommits& commits = class_storage.stream_commits();
+    const bool was_read = state.connection_ids[index] == commits.entry_id.Get();
+    frame_count += CountQueuedFrames(socket, was_read ? commits.input.Get().end : StreamPosition());
   }
   return frame_count;
 }

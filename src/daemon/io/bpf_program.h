@@ -25,17 +25,29 @@ Program Combine(uint8_t operation, uint8_t target, uint8_t source);
 Program LoadPacketField(uint8_t target, size_t offset);
 // Into register 0. `size_code` is BPF_B, BPF_H or BPF_W. Beyond the frame, it exits with 0.
 Program LoadFrameBytes(uint8_t size_code, size_t offset);
+// The same, at the offset in register `source`.
+Program LoadFrameBytesAt(uint8_t size_code, uint8_t source);
+Program LoadConstant(uint8_t target, uint64_t value);
+// Variables are 64-bit words on the stack, numbered from 0.
+Program LoadVariable(uint8_t target, int variable);
+Program StoreVariable(int variable, uint8_t source);
 // Loads the address of an array map's only value. The program then keeps the map in existence.
 Program LoadMapAddress(uint8_t target, const FileDescriptor& map);
-// Both access the 64 bits at `offset` from the address in register `base`. `operation` is BPF_ADD,
-// BPF_ADD | BPF_FETCH or BPF_CMPXCHG.
+// These access the 64 bits at `offset` from the address in register `base`. `operation` is BPF_ADD,
+// BPF_OR, BPF_ADD | BPF_FETCH or BPF_CMPXCHG.
 Program LoadWord(uint8_t target, uint8_t base, size_t offset);
+Program StoreWord(uint8_t base, size_t offset, uint8_t source);
 Program UpdateAtomically(int32_t operation, uint8_t base, size_t offset, uint8_t source);
+// The same for 32 bits.
+Program LoadHalfWord(uint8_t target, uint8_t base, size_t offset);
+Program UpdateAtomically32(int32_t operation, uint8_t base, size_t offset, uint8_t source);
 
-// Both skip `body` if a comparison such as BPF_JEQ holds: of the low 32 bits of a register with a
-// value, or of two registers.
+// These skip `body` if a comparison such as BPF_JEQ holds: of the low 32 bits of a register with a
+// value, of all its bits, or of two registers.
 Program SkipIf(uint8_t source, uint8_t comparison, uint32_t value,
                std::initializer_list<Program> body);
+Program SkipIf64(uint8_t source, uint8_t comparison, int32_t value,
+                 std::initializer_list<Program> body);
 Program SkipIfRegisters(uint8_t first, uint8_t comparison, uint8_t second,
                         std::initializer_list<Program> body);
 

@@ -14,7 +14,16 @@ FrameBuffer::FrameBuffer(const PortStorage& storage, size_t max_read_size, bool 
       storage_(storage),
       max_read_size_(max_read_size) {
   storage_.DiscardTapInput();
+  SetSuspended(false);
   Recover(has_stream_ended);
+}
+
+void FrameBuffer::SetSuspended(bool is_suspended) {
+  StreamInputCommit next = commit().Get();
+  next.taken_count = next.CountTakenFrames(storage_.rx_frames());
+  next.rx_frames = storage_.rx_frames();
+  next.is_suspended = is_suspended;
+  commit().Set(next);
 }
 
 std::optional<Bytes> FrameBuffer::FindInput(const StreamInputCommit& last) {
@@ -34,7 +43,7 @@ void FrameBuffer::DiscardInput() {
   StreamPosition end = commit().Get().end;
   end.is_in_frame = false;
   std::copy_n(end.prefix.begin(), end.prefix_size, file_.bytes().begin());
-  storage_.DiscardStreamInput({.rx_frames = storage_.rx_frames(),
+  storage_.ReplaceStreamInput({.rx_frames = storage_.rx_frames(),
                                .skip_size = end.skip_size,
                                .checksum = HashStoredBytes(end.prefix.data(), end.prefix_size),
                                .size = end.prefix_size,
@@ -47,7 +56,7 @@ void FrameBuffer::Recover(bool has_stream_ended) {
   StreamInputCommit next = commit().Get();
   cursor_ = {FindInput(next).value_or(Bytes()), next.skip_size};
   cursor_.FindFrame();
-  for (auto count = next.rx_frames; count < storage_.rx_frames() && HasFrame(); ++count) {
+  for (uint64_t count = 0; count < next.taken_count && HasFrame(); ++count) {
     TakeFrame();
   }
   if (has_stream_ended) {
@@ -90,7 +99,9 @@ void FrameBuffer::CommitInput() {
 }
 
 void FrameBuffer::CommitToFile() {
-  StreamInputCommit next{.rx_frames = storage_.rx_frames(), .skip_size = cursor_.skip_size};
+  StreamInputCommit next{.rx_frames = storage_.rx_frames(),
+                         .skip_size = cursor_.skip_size,
+                         .is_suspended = commit().Get().is_suspended};
   const FrameCursor::Totals totals = cursor_.ScanRest();
   next.frame_count = totals.frame_count;
   next.end = totals.end;

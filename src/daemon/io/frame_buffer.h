@@ -27,6 +27,9 @@ class FrameBuffer {
   void ReleaseReadBuffer() {
     if (has_read_buffer_) CommitToFile();
   }
+  // The port's rx_frames counts for one FrameBuffer at a time. A new one is not suspended. While it
+  // is, it must not read, and the core must take none of its frames.
+  void SetSuspended(bool is_suspended);
   // Ends the stream; a truncated frame is counted. HasFrame must be false.
   void FinishStream();
 
@@ -37,7 +40,7 @@ class FrameBuffer {
 
  private:
   [[nodiscard]] DoubleBuffer<StreamInputCommit>& commit() const {
-    return storage_.port_commits().stream;
+    return storage_.stream_commits().input;
   }
   void Recover(bool has_stream_ended);
   // Returns nothing if the input is not as `last` describes it.

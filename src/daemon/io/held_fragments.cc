@@ -19,6 +19,11 @@ TapQueueSet HeldFragments::ListQueues() const {
   return queues;
 }
 
+bool HeldFragments::HasFragmentBefore(uint64_t serial) const {
+  return std::ranges::any_of(
+      flows_, [&](const Flow& flow) { return flow.fragments.front().slot->serial < serial; });
+}
+
 std::vector<HeldFragments::Flow>::iterator HeldFragments::FindFlow(const FlowKey& key) {
   return std::ranges::find(flows_, key, [](const Flow& flow) { return flow.fragments[0].key; });
 }

@@ -25,6 +25,7 @@ class HeldFragments {
 
   [[nodiscard]] bool empty() const { return flows_.empty(); }
   [[nodiscard]] TapQueueSet ListQueues() const;
+  [[nodiscard]] bool HasFragmentBefore(uint64_t serial) const;
 
   // `begins_datagram` is false unless it is a first fragment, and was read before all others.
   Fragments Add(Fragment fragment, Ipv4Packet packet, bool begins_datagram, size_t destination);

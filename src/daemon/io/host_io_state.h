@@ -17,8 +17,8 @@ struct HostIoState {
   bool is_recovered = false;
   bool is_tap = false;
   bool is_connected = false;
-  // A stream port's listener and then its connections, oldest first; or the TAP device's queues and
-  // then its frame counter.
+  // A stream port's listener and then its connections, oldest first in each class; or the TAP
+  // device's queues and then its frame counter.
   std::vector<FileDescriptor> descriptors;
 
   // Only for a stream port.

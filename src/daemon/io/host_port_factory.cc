@@ -88,7 +88,7 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
   if (!record) {
     return std::make_unique<StreamHostPort>(
         socket_name, config.host_ports[storage.port].rate.GetBytesIn(config.batch_interval()),
-        config.settings.hold_timeout, storage, std::move(inherited_state));
+        config.settings.hold_timeout, storage, std::move(inherited_state), config.classes);
   }
   // Until a handover is committed, the predecessor can resume and open a stream port.
   const bool is_handover = is_start && !is_recovered && inherited_state.is_tap;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 
+#include "base/traffic_class.h"
 #include "core/wire/ipv4.h"
 #include "daemon/io/host_io_state.h"
 #include "daemon/io/poll_set.h"
@@ -21,8 +22,8 @@ class HostPortIo {
  public:
   virtual ~HostPortIo() = default;
 
-  // Unless `can_read`, input does not wake the switch.
-  virtual void AddToPoll(PollSet& poll_set, bool can_read) = 0;
+  // Input that would have to wait for another than `readable_classes` need not wake the switch.
+  virtual void AddToPoll(PollSet& poll_set, ClassSet readable_classes) = 0;
   virtual void BeginBatch(TimePoint now) = 0;
 
   [[nodiscard]] virtual bool is_tap() const = 0;
@@ -32,13 +33,16 @@ class HostPortIo {
   [[nodiscard]] virtual uint64_t connection_id() const = 0;
   [[nodiscard]] bool is_connected() const { return connection_id() != 0; }
   // True if ReadFrame has a frame that polling would not report.
-  [[nodiscard]] virtual bool HasBufferedFrame() const = 0;
-  // For a stream port: the bytes that it has read from the host, and the core has not taken.
-  [[nodiscard]] virtual size_t GetBufferedSize() const { return 0; }
-  // True if the queues of a TAP device may have frames. Only ReadFrame moves them to the port.
-  [[nodiscard]] virtual bool HasDeviceInput() const { return false; }
+  [[nodiscard]] virtual bool HasBufferedFrame(ClassSet readable_classes) const = 0;
+  // An upper bound on the bytes that the host has sent, and the core has not taken.
+  [[nodiscard]] virtual size_t GetMaxUnreadSize() const { return 0; }
+  // Notes what the host has sent so far.
+  virtual void MarkInput() {}
+  // Returns a number of further bytes, within which ReadFrame returns the rest of that. A port that
+  // does not keep its frames' order knows none until the rest is empty.
+  virtual std::optional<size_t> FindMarkedInputEnd() { return 0; }
   // Returns the next frame, valid until the next call. The work in one batch is bounded.
-  virtual std::optional<Bytes> ReadFrame() = 0;
+  virtual std::optional<Bytes> ReadFrame(ClassSet readable_classes) = 0;
   // Call it after ReadFrame, before that of another port. Invalidates the last frame.
   virtual void FinishReading() {}
   // When the frame that ReadFrame returned last could start to cross the host link.

@@ -9,8 +9,10 @@
 namespace suvi {
 namespace {
 
-// With one more fragment of each queue, and as many again after a restart, that is at most 64.
-constexpr size_t kMaxOvertakingCount = 24;
+// With one more fragment of each queue, that stays below 64, and with up to 16 queues also after a
+// restart. With a lower count, the awaited queues could overtake a datagram in turns, without end.
+constexpr size_t kMaxOvertakingCount = kTapQueueCount;
+static_assert(kMaxOvertakingCount + kTapQueueCount <= 64);
 constexpr size_t kMaxDatagramCount = 128;
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/system_time.h"
+#include "daemon/daemon_interface.h"
 #include "daemon/io/frame_cursor.h"
 #include "daemon/io/frame_segmenter.h"
 #include "daemon/io/memory_budget.h"
@@ -28,6 +29,13 @@ MemoryMap MapInputFile(const std::filesystem::path& path, size_t max_size) {
 }
 
 }  // namespace
+
+PortStorage PortStorage::SelectStreamClass(TrafficClass traffic_class) const {
+  PortStorage storage = *this;
+  storage.stream_class = traffic_class;
+  storage.input_path = GetClassInputPath(input_path, traffic_class);
+  return storage;
+}
 
 TapInputCommit PortStorage::RecoverTapCommit(std::optional<TapReadTotals> device_totals) const {
   DoubleBuffer<TapInputCommit>& commit = port_commits().tap;
@@ -61,7 +69,7 @@ void PortStorage::DiscardTapInput() const {
 }
 
 void PortStorage::CommitStreamRead() const {
-  StreamInputCommit next = port_commits().stream.Get();
+  StreamInputCommit next = stream_commits().input.Get();
   if (!std::exchange(next.is_reading, false) || next.read_number != commits.read_count.Get())
     return;
   next.size += commits.read_message.msg_len;
@@ -69,15 +77,21 @@ void PortStorage::CommitStreamRead() const {
       FrameCursor{Bytes(commits.read_buffer).first(next.size), next.skip_size}.ScanRest();
   next.frame_count = totals.frame_count;
   next.end = totals.end;
-  CommitRefusals(port_commits().stream, next, RefusalReason::kMalformed, totals.invalid_count);
+  CommitRefusals(stream_commits().input, next, RefusalReason::kMalformed, totals.invalid_count);
 }
 
-void PortStorage::DiscardStreamInput(const StreamInputCommit& next) const {
+void PortStorage::DiscardStreamInput() const {
+  for (TrafficClass traffic_class = 0; traffic_class < kTrafficClassCount; ++traffic_class) {
+    SelectStreamClass(traffic_class).ReplaceStreamInput({});
+  }
+}
+
+void PortStorage::ReplaceStreamInput(const StreamInputCommit& next) const {
   CommitStreamRead();
-  const StreamInputCommit last = port_commits().stream.Get();
+  const StreamInputCommit last = stream_commits().input.Get();
   const uint64_t frame_count =
-      std::max(last.rx_frames + last.frame_count, rx_frames()) - rx_frames();
-  CommitRefusals(port_commits().stream, next, RefusalReason::kInputLost,
+      last.frame_count - std::min<uint64_t>(last.CountTakenFrames(rx_frames()), last.frame_count);
+  CommitRefusals(stream_commits().input, next, RefusalReason::kInputLost,
                  frame_count + (last.end.is_in_frame ? 1 : 0));
 }
 

@@ -4,15 +4,23 @@
 
 #include "base/memory_map.h"
 #include "base/switch_counters.h"
+#include "core/config/class_plan.h"
 #include "emulation/process_commits.h"
 
 namespace suvi {
 
 class HolderClient;
 
+inline const ClassPlan kDefaultClassPlan;
+
 // Where a host port keeps the state that outlives the process.
 struct PortStorage {
   [[nodiscard]] PortCommits& port_commits() const { return commits.ports[port]; }
+  [[nodiscard]] StreamCommits& stream_commits() const {
+    return port_commits().streams[stream_class];
+  }
+  // For the connections of a class. Call it on the storage of the whole port.
+  [[nodiscard]] PortStorage SelectStreamClass(TrafficClass traffic_class) const;
   // The core increments it in the commit that takes a frame.
   [[nodiscard]] uint64_t rx_frames() const { return counters.host_ports[port].rx_frames.Get(); }
   // Stores `next` and counts `frame_count` refusals, atomically given RedoRefusals.
@@ -35,16 +43,19 @@ struct PortStorage {
       std::optional<TapReadTotals> device_totals = std::nullopt) const;
   // Call it before a TapFrameStore recovers. It completes that read.
   void CommitTapReadTotals(TapReadTotals device_totals, bool is_same_device) const;
-  // Both count the frames that the core has not taken as input_lost.
+  // These count the frames that the core has not taken as input_lost. The second covers all
+  // classes.
   void DiscardTapInput() const;
-  void DiscardStreamInput(const StreamInputCommit& next = {}) const;
+  void DiscardStreamInput() const;
+  void ReplaceStreamInput(const StreamInputCommit& next) const;
 
   std::filesystem::path input_path;
   ProcessCommits& commits;
   SwitchCounters& counters;
   HostPortIndex port = 0;
-  // Only a stream port needs it.
+  // Only a stream port needs these.
   HolderClient* holders = nullptr;
+  TrafficClass stream_class = kDefaultClass;
 };
 
 // The mapped file that holds what a port has read from its host and the core has yet to take.

@@ -1,6 +1,7 @@
 #include "daemon/io/stream_host_port.h"
 
 #include <fmt/core.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -11,6 +12,7 @@
 #include "base/prefetch.h"
 #include "base/system_time.h"
 #include "core/config/read_progress.h"
+#include "daemon/io/class_connection.h"
 #include "daemon/io/peer_queue.h"
 #include "daemon/io/socket_calls.h"
 
@@ -70,8 +72,25 @@ bool IsClosed(const FileDescriptor& socket) {
 
 }  // namespace
 
+StreamHostPort::Input::Input(const PortStorage& storage, const HostIoState& state)
+    : buffer(
+          storage, kReadSize, /*has_stream_ended=*/
+          std::ranges::count(state.connection_ids, storage.stream_commits().entry_id.Get()) == 0),
+      traffic_class(storage.stream_class),
+      frame_class(traffic_class),
+      read_time(GetMonotonicTime()) {}
+
+size_t StreamHostPort::Input::GetUnreadSize() const {
+  size_t unread_size = buffer.HasFrame() ? buffer.size() : 0;
+  for (const Connection& connection : connections) {
+    if (int size = 0; ioctl(connection.socket.get(), FIONREAD, &size) == 0) unread_size += size;
+  }
+  return unread_size;
+}
+
 StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Duration hold_timeout,
-                               const PortStorage& storage, HostIoState inherited_state)
+                               const PortStorage& storage, HostIoState inherited_state,
+                               const ClassPlan& classes)
     : storage_(storage),
       buffer_size_(GetBufferSize(batch_size)),
       max_read_size_(static_cast<size_t>(std::max(2 * batch_size, kMaxBufferSize))),
@@ -80,23 +99,42 @@ StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Durat
       listener_(InheritOrListen(path, inherited_state)),
       socket_inode_(ReadInode(path)),
       max_write_size_(GetAtomicWriteSize(listener_, buffer_size_)),
-      input_(storage, kReadSize,
-             /*has_stream_ended=*/
-             std::ranges::count(inherited_state.connection_ids,
-                                storage.port_commits().input_entry_id.Get()) == 0),
-      input_time_(GetMonotonicTime()) {
+      classes_(classes),
+      connections_(inputs_.emplace_back(storage, inherited_state).connections),
+      active_input_(&inputs_.front()) {
+  for (TrafficClass traffic_class = 0; traffic_class < kTrafficClassCount; ++traffic_class) {
+    StreamCommits& commits = storage.port_commits().streams[traffic_class];
+    // The input can also be a read that has yet to be committed, or a position within a frame.
+    if (commits.entry_id.Get() != 0) GetInput(traffic_class, inherited_state);
+  }
   listener_entry_ = storage_.holders->HoldPort(storage_.port, !inherited_state.descriptors.empty(),
                                                [this] { return ExportListener(); });
   InheritConnections(inherited_state);
 }
 
+StreamHostPort::Input& StreamHostPort::GetInput(TrafficClass traffic_class,
+                                                const HostIoState& state) {
+  const auto found = std::ranges::find(inputs_, traffic_class, &Input::traffic_class);
+  if (found != inputs_.end()) return *found;
+  Input& input = inputs_.emplace_back(storage_.SelectStreamClass(traffic_class), state);
+  input.buffer.SetSuspended(true);
+  return input;
+}
+
+void StreamHostPort::ActivateInput(Input& input) {
+  if (active_input_ == &input) return;
+  std::exchange(active_input_, &input)->buffer.SetSuspended(true);
+  input.buffer.SetSuspended(false);
+}
+
 void StreamHostPort::InheritConnections(HostIoState& state) {
   PortCommits& commits = storage_.port_commits();
   for (size_t index = 0; index < state.connection_ids.size(); ++index) {
+    FileDescriptor& socket = state.descriptors.at(index + 1);
+    Input& input = GetInput(GetConnectionClass(socket), state);
     // A holder can have one that has been read to its end. The last such one reports its end again.
-    if (state.connection_ids[index] < commits.input_entry_id.Get()) continue;
-    if (!connections_.empty()) shutdown(connections_.back().socket.get(), SHUT_RDWR);
-    AddConnection(std::move(state.descriptors.at(index + 1)), state.connection_ids[index]);
+    if (state.connection_ids[index] < commits.streams[input.traffic_class].entry_id.Get()) continue;
+    AddConnection(input, std::move(socket), state.connection_ids[index]);
   }
   if (!connections_.empty() && connections_.back().entry.id() == commits.output_entry_id.Get()) {
     connections_.back().unread_packets = UnreadPacketLog(commits.unread_packet_count.Get());
@@ -111,11 +149,13 @@ void StreamHostPort::InheritConnections(HostIoState& state) {
   is_peer_visible_ = is_connected_ && QueryPeerUnreadSize(connections_.back().socket).has_value();
 }
 
-void StreamHostPort::AddConnection(FileDescriptor socket, uint64_t inherited_id) {
+void StreamHostPort::AddConnection(Input& input, FileDescriptor socket, uint64_t inherited_id) {
   HolderClient::Handle entry =
       storage_.holders->HoldConnection(storage_.port, socket, inherited_id);
   SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size_);
-  connections_.push_back({std::move(socket), std::move(entry)});
+  // What the old connection has queued stays readable.
+  if (!input.connections.empty()) shutdown(input.connections.back().socket.get(), SHUT_RDWR);
+  input.connections.push_back({std::move(socket), std::move(entry)});
 }
 
 HostIoState StreamHostPort::ExportListener() const {
@@ -126,44 +166,79 @@ HostIoState StreamHostPort::ExportListener() const {
 
 HostIoState StreamHostPort::ExportState() const {
   HostIoState state = ExportListener();
-  for (const Connection& connection : connections_) {
-    state.descriptors.push_back(DuplicateDescriptor(connection.socket));
-    state.connection_ids.push_back(connection.entry.id());
+  for (const Input& input : inputs_) {
+    for (const Connection& connection : input.connections) {
+      state.descriptors.push_back(DuplicateDescriptor(connection.socket));
+      state.connection_ids.push_back(connection.entry.id());
+    }
   }
   return state;
 }
 
-bool StreamHostPort::HasOpenInput() const {
-  return !connections_.empty() && !connections_.front().is_input_finished;
+bool StreamHostPort::IsInUse() const {
+  return is_connected_ || std::ranges::any_of(inputs_, [](const Input& input) {
+           return input.is_open() || input.buffer.HasFrame();
+         });
+}
+
+bool StreamHostPort::HasBufferedFrame(ClassSet readable_classes) const {
+  return std::ranges::any_of(inputs_, [&](const Input& input) {
+    return input.buffer.HasFrame() && !input.IsPaused(readable_classes);
+  });
+}
+
+size_t StreamHostPort::GetMaxUnreadSize() const {
+  size_t size = 0;
+  for (const Input& input : inputs_) size += input.GetUnreadSize();
+  return size;
+}
+
+void StreamHostPort::MarkInput() {
+  for (Input& input : inputs_) input.marked_size = input.GetUnreadSize();
+}
+
+std::optional<size_t> StreamHostPort::FindMarkedInputEnd() {
+  size_t size = 0;
+  for (Input& input : inputs_) {
+    input.marked_size = std::min(input.marked_size, input.GetUnreadSize());
+    size += input.marked_size;
+  }
+  return inputs_.size() == 1 || size == 0 ? std::optional(size) : std::nullopt;
 }
 
 // A new descriptor has the lowest free number. A handover duplicates each, and the other ports need
 // theirs, so old connections get a quarter of the process's limit.
 bool StreamHostPort::CanAcceptConnection() const {
-  return connections_.size() < kMinConnectionLimit ||
-         (connections_.size() < kMaxConnectionLimit &&
-          connections_.back().socket.get() < sysconf(_SC_OPEN_MAX) / 4);
+  return std::ranges::all_of(inputs_, [](const Input& input) {
+    return input.connections.size() < kMinConnectionLimit ||
+           (input.connections.size() < kMaxConnectionLimit &&
+            input.connections.back().socket.get() < sysconf(_SC_OPEN_MAX) / 4);
+  });
 }
 
-void StreamHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
+void StreamHostPort::AddToPoll(PollSet& poll_set, ClassSet readable_classes) {
   listener_status_.may_have_connection = false;
   if (CanAcceptConnection() && !storage_.holders->is_congested())
     poll_set.AddListener(listener_, listener_status_);
-  is_input_polled_ = can_read && HasOpenInput();
-  for (Connection& connection : connections_) {
-    const bool is_input = is_input_polled_ && &connection == &connections_.front();
-    const bool is_output = is_connected_ && &connection == &connections_.back();
-    connection.events = 0;
-    // A closed connection reports POLLHUP continuously, so it is polled only to be read.
-    if (!is_input && !is_output) continue;
-    const int events = (is_input ? POLLIN : 0) | (is_output && is_output_blocked_ ? POLLOUT : 0);
-    poll_set.Add(connection.socket, static_cast<PollEvents>(events), connection.events);
+  for (Input& input : inputs_) {
+    input.is_polled = !input.IsPaused(readable_classes) && input.is_open();
+    for (Connection& connection : input.connections) {
+      const bool is_input = input.is_polled && &connection == &input.connections.front();
+      const bool is_output = is_connected_ && &connection == &connections_.back();
+      connection.events = 0;
+      // A closed connection reports POLLHUP continuously, so it is polled only to be read.
+      if (!is_input && !is_output) continue;
+      const int events = (is_input ? POLLIN : 0) | (is_output && is_output_blocked_ ? POLLOUT : 0);
+      poll_set.Add(connection.socket, static_cast<PollEvents>(events), connection.events);
+    }
   }
 }
 
 void StreamHostPort::BeginBatch(TimePoint now) {
-  const bool is_input_empty = is_input_polled_ && (connections_.front().events & ~POLLOUT) == 0;
-  remaining_read_size_ = is_input_empty ? 0 : max_read_size_;
+  for (Input& input : inputs_) {
+    const bool is_empty = input.is_polled && (input.connections.front().events & ~POLLOUT) == 0;
+    input.remaining_read_size = is_empty ? 0 : max_read_size_;
+  }
   if (is_connected_) {
     const PollEvents events = connections_.back().events;
     if ((events & POLLOUT) != 0) is_output_blocked_ = false;
@@ -177,37 +252,45 @@ void StreamHostPort::BeginBatch(TimePoint now) {
     StoreUnreadCount();
   }
   if (listener_status_.may_have_connection) AcceptConnections(now);
-  CloseFinishedConnections();
+  CloseFinishedConnections(inputs_.front());
 }
 
 void StreamHostPort::AcceptConnections(TimePoint now) {
-  PortCommits& commits = storage_.port_commits();
   while (CanAcceptConnection() && storage_.holders->CanHoldConnection(now)) {
     FileDescriptor socket = AcceptConnection(listener_);
     if (!socket.is_open()) return;
-    commits.is_connection_reported.Set(false);
-    AddConnection(std::move(socket), /*inherited_id=*/0);
-    // What the old connection has queued stays readable.
-    if (connections_.size() > 1) {
-      Connection& previous = connections_[connections_.size() - 2];
-      shutdown(previous.socket.get(), SHUT_RDWR);
-      FinishOutput(previous);
+    const TrafficClass traffic_class = GetConnectionClass(socket);
+    try {
+      GetInput(traffic_class).remaining_read_size = max_read_size_;
+    } catch (const std::system_error& error) {
+      PrintWarning(fmt::format("closing a class connection of {}: {}", path_, error.what()));
+      continue;
     }
-    commits.output_entry_id.Set(connections_.back().entry.id());
-    is_peer_visible_ = QueryPeerUnreadSize(connections_.back().socket).has_value();
-    ++accept_count_;
-    is_connected_ = true;
-    is_output_blocked_ = false;
-    remaining_read_size_ = max_read_size_;
+    traffic_class == kDefaultClass
+        ? AcceptMainConnection(std::move(socket))
+        : AddConnection(GetInput(traffic_class), std::move(socket), /*inherited_id=*/0);
   }
 }
 
-void StreamHostPort::CloseFinishedConnections() {
+void StreamHostPort::AcceptMainConnection(FileDescriptor socket) {
+  PortCommits& commits = storage_.port_commits();
+  commits.is_connection_reported.Set(false);
+  AddConnection(inputs_.front(), std::move(socket), /*inherited_id=*/0);
+  if (connections_.size() > 1) FinishOutput(connections_[connections_.size() - 2]);
+  commits.output_entry_id.Set(connections_.back().entry.id());
+  is_peer_visible_ = QueryPeerUnreadSize(connections_.back().socket).has_value();
+  ++accept_count_;
+  is_connected_ = true;
+  is_output_blocked_ = false;
+}
+
+void StreamHostPort::CloseFinishedConnections(Input& input) {
   // A client that has closed only its sending side still receives.
-  const size_t kept_count = is_connected_ ? 1 : 0;
-  while (connections_.size() > kept_count && connections_.front().is_input_finished) {
-    FinishOutput(connections_.front());
-    connections_.pop_front();
+  const bool is_main = input.traffic_class == kDefaultClass;
+  const size_t kept_count = is_main && is_connected_ ? 1 : 0;
+  while (input.connections.size() > kept_count && input.connections.front().is_input_finished) {
+    if (is_main) FinishOutput(input.connections.front());
+    input.connections.pop_front();
   }
 }
 
@@ -228,19 +311,41 @@ void StreamHostPort::StoreUnreadCount(size_t offered_count) {
       connections_.empty() ? 0 : connections_.back().unread_packets.packet_count() + offered_count);
 }
 
-std::optional<Bytes> StreamHostPort::ReadFrame() {
-  while (!input_.HasFrame()) {
-    if (remaining_read_size_ == 0 || !HasOpenInput()) return std::nullopt;
-    ReadInput();
+std::optional<Bytes> StreamHostPort::ReadFrame(ClassSet readable_classes) {
+  while (true) {
+    PerClass<Input*> inputs{};
+    ClassSet waiting_classes = 0;
+    for (Input& input : inputs_) {
+      if (input.IsPaused(readable_classes) ||
+          (!input.buffer.HasFrame() && (input.remaining_read_size == 0 || !input.is_open()))) {
+        continue;
+      }
+      inputs[input.traffic_class] = &input;
+      waiting_classes |= GetClassBit(input.traffic_class);
+    }
+    if (waiting_classes == 0) return std::nullopt;
+    Input& input = *inputs[scheduler_.Select(waiting_classes)];
+    ActivateInput(input);
+    if (!input.buffer.HasFrame()) {
+      ReadInput(input);
+      continue;
+    }
+    const Bytes frame = input.buffer.TakeFrame();
+    input.frame_class = classes_.ClassifyFrame(frame);
+    input.marked_size -= std::min(input.marked_size, kLengthPrefixSize + frame.size());
+    scheduler_.Charge(input.traffic_class, frame.size(), waiting_classes, classes_.minimum_shares);
+    return frame;
   }
-  return input_.TakeFrame();
 }
 
 void StreamHostPort::PeekFrames(TimePoint now, const std::function<void(Bytes)>& visit) {
   // Only a connection that no process has read is known to be at the start of a frame.
-  const bool is_unread = is_connected_ && connections_.back().entry.id() >
-                                              storage_.port_commits().input_entry_id.Get();
-  if (!is_unread || (is_input_polled_ && connections_.size() == 1) || now < next_peek_time_) return;
+  const bool is_unread =
+      is_connected_ && connections_.back().entry.id() > storage_.stream_commits().entry_id.Get();
+  if (!is_unread || (inputs_.front().is_polled && connections_.size() == 1) ||
+      now < next_peek_time_) {
+    return;
+  }
   next_peek_time_ = now + progress_interval_;
   std::vector<uint8_t> buffer(kReadSize);
   const ssize_t size =
@@ -249,27 +354,28 @@ void StreamHostPort::PeekFrames(TimePoint now, const std::function<void(Bytes)>&
   for (cursor.FindFrame(); cursor.HasFrame(); cursor.FindFrame()) visit(cursor.TakeFrame());
 }
 
-void StreamHostPort::ReadInput() {
-  storage_.port_commits().input_entry_id.Set(connections_.front().entry.id());
-  mmsghdr& message = input_.PrepareInput();
-  const int error =
-      recvmmsg(connections_.front().socket.get(), &message, 1, 0, nullptr) < 0 ? errno : 0;
-  input_.CommitInput();
+void StreamHostPort::ReadInput(Input& input) {
+  FinishReading();
+  Connection& connection = input.connections.front();
+  storage_.port_commits().streams[input.traffic_class].entry_id.Set(connection.entry.id());
+  mmsghdr& message = input.buffer.PrepareInput();
+  const int error = recvmmsg(connection.socket.get(), &message, 1, 0, nullptr) < 0 ? errno : 0;
+  input.buffer.CommitInput();
   if (const size_t size = message.msg_len; size > 0) {
-    input_time_ = GetMonotonicTime();
-    input_connection_id_ = connections_.size() == 1 ? accept_count_ : 0;
+    input.read_time = GetMonotonicTime();
+    input.entry_id = connection.entry.id();
     const bool is_socket_empty = size < message.msg_hdr.msg_iov->iov_len;
-    remaining_read_size_ -=
-        is_socket_empty ? remaining_read_size_ : std::min(size, remaining_read_size_);
+    input.remaining_read_size -=
+        is_socket_empty ? input.remaining_read_size : std::min(size, input.remaining_read_size);
   } else if (error == EAGAIN) {
-    remaining_read_size_ = 0;
+    input.remaining_read_size = 0;
   } else if (error == ECONNRESET) {
     // recvmmsg reports it once, and before the data that preceded it.
-    CountUnreadPackets(connections_.front());
+    CountUnreadPackets(connection);
   } else {
-    input_.FinishStream();
-    connections_.front().is_input_finished = true;
-    CloseFinishedConnections();
+    input.buffer.FinishStream();
+    connection.is_input_finished = true;
+    CloseFinishedConnections(input);
   }
 }
 

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <string>
 
+#include "core/config/class_plan.h"
 #include "daemon/holder/holder_client.h"
 #include "daemon/io/frame_buffer.h"
 #include "daemon/io/host_port_io.h"
@@ -15,35 +17,43 @@ namespace suvi {
 // Output goes to the newest connection. Input comes from the oldest one until its end, so frames
 // keep their order across a reconnection. A new connection ends the input of its predecessor.
 //
+// The same holds for the input of each class's own connections; see class_connection.h.
+// ClassScheduler chooses among them. Each pauses while the class of its last frame is not readable.
+//
 // The listener and the connections outlive the process. The holders have each connection before it
 // is read or written, every write ends at a frame's end, and all else is in the PortStorage. So a
 // handover and a start after a crash are the same here.
 class StreamHostPort final : public HostPortIo {
  public:
   // `batch_size` is the number of bytes that the host link carries in one batch interval.
+  // `classes` must outlive the port.
   StreamHostPort(const std::string& path, double batch_size, Duration hold_timeout,
-                 const PortStorage& storage, HostIoState inherited_state = {});
+                 const PortStorage& storage, HostIoState inherited_state = {},
+                 const ClassPlan& classes = kDefaultClassPlan);
 
-  void AddToPoll(PollSet& poll_set, bool can_read) override;
+  void AddToPoll(PollSet& poll_set, ClassSet readable_classes) override;
   void BeginBatch(TimePoint now) override;
   [[nodiscard]] bool is_tap() const override { return false; }
   [[nodiscard]] uint64_t connection_id() const override {
     return is_connected_ ? accept_count_ : 0;
   }
-  [[nodiscard]] bool HasBufferedFrame() const override { return input_.HasFrame(); }
-  [[nodiscard]] size_t GetBufferedSize() const override { return input_.size(); }
-  std::optional<Bytes> ReadFrame() override;
-  void FinishReading() override { input_.ReleaseReadBuffer(); }
-  [[nodiscard]] TimePoint input_time() const override { return input_time_; }
+  [[nodiscard]] bool HasBufferedFrame(ClassSet readable_classes) const override;
+  [[nodiscard]] size_t GetMaxUnreadSize() const override;
+  void MarkInput() override;
+  std::optional<size_t> FindMarkedInputEnd() override;
+  std::optional<Bytes> ReadFrame(ClassSet readable_classes) override;
+  void FinishReading() override {
+    for (Input& input : inputs_) input.buffer.ReleaseReadBuffer();
+  }
+  [[nodiscard]] TimePoint input_time() const override { return active_input_->read_time; }
+  // A class's connection belongs to the client if it is newer than the main one.
   [[nodiscard]] bool IsInputStale() const override {
-    return !is_connected_ || input_connection_id_ != accept_count_;
+    return !is_connected_ || active_input_->entry_id < connections_.back().entry.id();
   }
   void PeekFrames(TimePoint now, const std::function<void(Bytes)>& visit) override;
   size_t WriteFrames(std::span<const iovec> frames) override;
   bool PollReadProgress(TimePoint now) override;
-  [[nodiscard]] bool IsInUse() const override {
-    return is_connected_ || HasOpenInput() || input_.HasFrame();
-  }
+  [[nodiscard]] bool IsInUse() const override;
   [[nodiscard]] HostIoState ExportState() const override;
 
  private:
@@ -55,14 +65,43 @@ class StreamHostPort final : public HostPortIo {
     UnreadPacketLog unread_packets;
   };
 
-  [[nodiscard]] bool HasOpenInput() const;
+  // The connections of one class.
+  struct Input {
+    Input(const PortStorage& storage, const HostIoState& state);
+
+    [[nodiscard]] bool is_open() const {
+      return !connections.empty() && !connections.front().is_input_finished;
+    }
+    [[nodiscard]] bool IsPaused(ClassSet readable_classes) const {
+      return (readable_classes & GetClassBit(frame_class)) == 0;
+    }
+    [[nodiscard]] size_t GetUnreadSize() const;
+
+    FrameBuffer buffer;
+    size_t remaining_read_size = 0;
+    TrafficClass traffic_class;
+    // Of the last frame.
+    TrafficClass frame_class;
+    bool is_polled = false;
+    TimePoint read_time;
+    // Of the connection that `buffer` was read from; 0 if that is unknown.
+    uint64_t entry_id = 0;
+    // See MarkInput.
+    size_t marked_size = 0;
+    std::deque<Connection> connections;
+  };
+
+  // Creates it if it is missing.
+  Input& GetInput(TrafficClass traffic_class, const HostIoState& state = {});
+  void ActivateInput(Input& input);
   [[nodiscard]] bool CanAcceptConnection() const;
   [[nodiscard]] HostIoState ExportListener() const;
   void InheritConnections(HostIoState& state);
-  void AddConnection(FileDescriptor socket, uint64_t inherited_id);
+  void AddConnection(Input& input, FileDescriptor socket, uint64_t inherited_id);
   void AcceptConnections(TimePoint now);
-  void ReadInput();
-  void CloseFinishedConnections();
+  void AcceptMainConnection(FileDescriptor socket);
+  void ReadInput(Input& input);
+  void CloseFinishedConnections(Input& input);
   // For a connection that takes no more output. Only the newest can have uncounted packets.
   void CountUnreadPackets(Connection& connection);
   // The same, if the socket's ECONNRESET has not been taken.
@@ -85,17 +124,17 @@ class StreamHostPort final : public HostPortIo {
   size_t max_write_size_;
   HolderClient::Handle listener_entry_;
   ListenerStatus listener_status_;
-  std::deque<Connection> connections_;
+  const ClassPlan& classes_;
+  // The first is that of the main connections. A class gets one with its first connection.
+  std::list<Input> inputs_;
+  // The main ones.
+  std::deque<Connection>& connections_;
+  // The only one whose buffer is not suspended.
+  Input* active_input_;
+  ClassScheduler scheduler_;
   // The id 1 is that of an inherited connection, even of one that has ended.
   uint64_t accept_count_ = 1;
-  // Of the connection that input_ was read from; 0 if it was not the newest, or is unknown.
-  uint64_t input_connection_id_ = 0;
-
-  FrameBuffer input_;
-  TimePoint input_time_;
   TimePoint next_peek_time_;
-  bool is_input_polled_ = false;
-  size_t remaining_read_size_ = 0;
 
   bool is_connected_ = false;
   // Otherwise only whole writes show that the host reads, so each frame gets a write of its own.

@@ -19,6 +19,7 @@
 #include "daemon/io/permanent_neighbors.h"
 #include "daemon/io/route_socket.h"
 #include "daemon/io/source_rules.h"
+#include "daemon/io/taken_frame_log.h"
 #include "daemon/io/tap_qdiscs.h"
 #include "daemon/io/tap_steering.h"
 
@@ -301,6 +302,15 @@ std::optional<std::string> FindDeviceName(const TapRecord& record) {
   return FindName(record.device_index);
 }
 
+void ReplaceSteeringProgram(const TapDevice& device, Ipv4Address host_address,
+                            const ClassPlan& classes) {
+  const TakenFrameLog log(device.counter);
+  *log.steering_hash() = 0;
+  SetProgram(device.queues[0], TUNSETSTEERINGEBPF,
+             LoadSteeringProgram(device.counter, host_address, classes));
+  *log.steering_hash() = HashSteeringClasses(classes);
+}
+
 TapDevice CreateTapDevice(const std::filesystem::path& run_directory, HostIndex host,
                           TapRecord& record, const TapSettings& settings) {
   const std::string& name = record.device_name;
@@ -308,7 +318,8 @@ TapDevice CreateTapDevice(const std::filesystem::path& run_directory, HostIndex 
   FileDescriptor steering_program;
   try {
     device.counter = CreateFrameCounter();
-    steering_program = LoadSteeringProgram(device.counter, settings.host_address);
+    steering_program = LoadSteeringProgram(device.counter, settings.host_address, settings.classes);
+    *TakenFrameLog(device.counter).steering_hash() = HashSteeringClasses(settings.classes);
   } catch (const std::system_error& error) {
     PrintWarning(fmt::format(
         "all flows of host {} share one queue, and tap_kernel_drop may omit its frames: {}", host,

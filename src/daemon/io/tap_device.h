@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "core/config/class_plan.h"
 #include "daemon/io/network_namespace.h"
 #include "daemon/io/tap_queue_layout.h"
 
@@ -51,7 +52,12 @@ struct TapSettings {
   uint32_t mtu = 0;
   Rate link_rate;
   Ipv4Address host_address = 0;
+  ClassPlan classes;
 };
+
+// Gives a multi-queue device the steering program for `classes`.
+void ReplaceSteeringProgram(const TapDevice& device, Ipv4Address host_address,
+                            const ClassPlan& classes);
 
 // Creates or takes over the device record.device_name in the thread's namespace, up, and completes
 // `record` and writes it to `run_directory`. An interrupted call leaves no new device. Only one

@@ -53,6 +53,7 @@ class TapFrameStore {
   ReadBuffers BeginRead(size_t queue_index);
   // Each of the read's frames must then be added or refused, in order.
   void FinishRead(const FrameSegmenter& read, size_t read_size);
+  [[nodiscard]] size_t frame_count() const { return commit().Get().frame_count; }
   [[nodiscard]] size_t unqueued_count() const { return commit().Get().unqueued_count; }
   [[nodiscard]] size_t GetNextFrameSize(const FrameSegmenter& read) const {
     return read.GetFrameSize(read.frame_count() - unqueued_count());

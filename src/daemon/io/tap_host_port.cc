@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "base/system_time.h"
 #include "daemon/io/socket_calls.h"
+#include "daemon/io/tap_steering.h"
 
 namespace suvi {
 namespace {
@@ -70,7 +71,7 @@ HostIoState TapHostPort::OpenDevice(const TapRecord& record, const SwitchConfig&
   const HostLocation host{config.id, port};
   TapDevice device = OpenTapDevice(".", config.addresses.GetHostIndex(host), record,
                                    {config.settings.host_mtu, config.host_ports[port].rate,
-                                    config.addresses.GetHostAddress(host)});
+                                    config.addresses.GetHostAddress(host), config.classes});
   HostIoState state{.is_tap = true};
   if (device.queues.empty()) return state;
   const NamespaceScope scope(device.location.namespace_file);
@@ -121,9 +122,11 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
       [&addresses = config.addresses](const FlowKey& flow) -> size_t {
         const std::optional<HostLocation> owner = addresses.FindOwner(flow.destination);
         return owner ? addresses.GetHostIndex(*owner) : addresses.host_count();
-      });
+      },
+      config.classes);
   if (!device_) return;
-  reader_.emplace(device_->queues, GetReadLimits(config, rate_, device_->properties), *input_);
+  reader_.emplace(device_->queues, GetReadLimits(config, rate_, device_->properties), *input_,
+                  taken_frames_);
   // A named namespace's device has belonged to this port since its creation.
   loss_account_.emplace(
       storage_, device_->properties.device_id, device_->queues.size() > 1,
@@ -232,7 +235,7 @@ bool TapHostPort::PollClose() {
 }
 
 void TapHostPort::CountKernelDrops() {
-  const std::optional<SentFrameCounts> counts = ReadFrameCounter(device_->counter);
+  const std::optional<SentFrameCounts> counts = taken_frames_.ReadSentCounts();
   needs_drop_check_ |= std::exchange(checked_counts_, counts) != counts;
   if (!needs_drop_check_ && !monitor_->drop_reader.is_updating()) return;
   const auto statistics =
@@ -246,11 +249,30 @@ void TapHostPort::CountKernelDrops() {
   if (input_->empty()) taken_frames_.Settle(*statistics->sent_counts);
 }
 
-void TapHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
+void TapHostPort::UpdateSteering() {
+  if (device_->queues.size() == 1 || !device_->counter.is_open()) return;
+  if (monitor_->steering_task.is_running())
+    monitor_->steering_task.Poll(false, [] { return true; });
+  if (monitor_->steering_task.is_running() || steered_classes_ == config_.classes) return;
+  steered_classes_ = config_.classes;
+  const Ipv4Address address = config_.addresses.GetHostAddress({config_.id, storage_.port});
+  monitor_->steering_task.Poll(
+      *taken_frames_.steering_hash() != HashSteeringClasses(config_.classes),
+      [&device = *device_, address, classes = config_.classes] {
+        try {
+          ReplaceSteeringProgram(device, address, classes);
+        } catch (const std::system_error& error) {
+          PrintWarning(std::string("a TAP device keeps its former classes: ") + error.what());
+        }
+        return true;
+      });
+}
+
+void TapHostPort::AddToPoll(PollSet& poll_set, ClassSet readable_classes) {
   events_ = 0;
   if (!device_) return;
   poll_set.Add(device_->queues[0], is_output_blocked_ ? POLLOUT : 0, events_);
-  reader_->AddToPoll(poll_set, can_read);
+  reader_->AddToPoll(poll_set, readable_classes != 0);
   if (monitor_) monitor_->watch.AddToPoll(poll_set);
 }
 
@@ -322,6 +344,7 @@ void TapHostPort::BeginBatch(TimePoint now) {
   }
   if (now >= next_drop_check_time_) {
     CountKernelDrops();
+    UpdateSteering();
     next_drop_check_time_ = now + kDropCheckInterval;
   }
 }
@@ -337,13 +360,39 @@ bool TapHostPort::HasDeviceInput() const {
   return device_ && (taken_frames_.HasPendingFrames() || HasRingInput(device_->queues));
 }
 
-std::optional<Bytes> TapHostPort::ReadFrame() {
+size_t TapHostPort::GetMaxUnreadSize() const {
+  // Linux does not report the length of the device's queue.
+  return (storage_.port_commits().tap.Get().frame_count +
+          (HasDeviceInput() ? kTapQueueLength : 0)) *
+         kMaxFrameSize;
+}
+
+void TapHostPort::MarkInput() {
+  marked_serial_.reset();
+  for (size_t index = 0; reader_ && index < device_->queues.size(); ++index) {
+    marked_counts_[index] = reader_->GetFrameCount(index) + taken_frames_.CountPendingFrames(index);
+  }
+}
+
+std::optional<size_t> TapHostPort::FindMarkedInputEnd() {
+  if (!marked_serial_ && device_) {
+    for (size_t index = 0; index < device_->queues.size(); ++index) {
+      if (taken_frames_.CountPendingFrames(index) == 0) marked_counts_[index] = 0;
+      if (reader_->GetFrameCount(index) < marked_counts_[index]) return std::nullopt;
+    }
+    if (!device_->counter.is_open() && HasRingInput(device_->queues)) return std::nullopt;
+  }
+  marked_serial_ = marked_serial_.value_or(storage_.port_commits().tap.Get().next_serial);
+  return input_->HasFrameBefore(*marked_serial_) ? std::nullopt : std::optional(0);
+}
+
+std::optional<Bytes> TapHostPort::ReadFrame(ClassSet /*readable_classes*/) {
   taken_frames_.Flush();
   ReadDevice();
   const std::optional<Bytes> frame =
       input_->Pop(batch_time_, std::max(link_time_, earliest_input_time_));
   if (!frame) return std::nullopt;
-  if (reader_) taken_frames_.Add(reader_->GetLastQueueIndex(), *frame);
+  if (reader_) taken_frames_.AddTaken(reader_->GetLastQueueIndex(), *frame);
   is_input_stale_ = input_->last_push_time() < connection_time_ ||
                     (monitor_ && monitor_->watch.HasFormerSource(*frame));
   link_time_ = std::max(link_time_, input_time()) + rate_.GetTransferTime(frame->size());

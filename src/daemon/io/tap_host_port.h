@@ -9,7 +9,6 @@
 #include "daemon/io/namespace_watch.h"
 #include "daemon/io/tap_loss_account.h"
 #include "daemon/io/tap_queue_reader.h"
-#include "daemon/io/tap_steering.h"
 
 namespace suvi {
 
@@ -32,18 +31,21 @@ class TapHostPort final : public HostPortIo {
   static HostIoState OpenDevice(const TapRecord& record, const SwitchConfig& config,
                                 HostPortIndex port);
 
-  void AddToPoll(PollSet& poll_set, bool can_read) override;
+  void AddToPoll(PollSet& poll_set, ClassSet readable_classes) override;
   void BeginBatch(TimePoint now) override;
   [[nodiscard]] bool is_tap() const override { return true; }
   [[nodiscard]] bool has_tap_device() const override { return device_ != nullptr; }
   [[nodiscard]] uint64_t connection_id() const override {
     return device_ && is_forwarding_ ? connection_id_ : 0;
   }
-  [[nodiscard]] bool HasBufferedFrame() const override {
+  [[nodiscard]] bool HasBufferedFrame(ClassSet /*readable_classes*/) const override {
     return input_->HasAcceptedFlow() || (reader_ && reader_->HasReadableQueue());
   }
-  [[nodiscard]] bool HasDeviceInput() const override;
-  std::optional<Bytes> ReadFrame() override;
+  [[nodiscard]] size_t GetMaxUnreadSize() const override;
+  void MarkInput() override;
+  std::optional<size_t> FindMarkedInputEnd() override;
+  // The FlowFilter decides which classes are readable.
+  std::optional<Bytes> ReadFrame(ClassSet readable_classes) override;
   void FinishReading() override { taken_frames_.Flush(); }
   [[nodiscard]] TimePoint input_time() const override {
     return std::max(input_->last_push_time(), earliest_input_time_);
@@ -63,6 +65,7 @@ class TapHostPort final : public HostPortIo {
     QdiscDropReader drop_reader;
     // Only outside the record's namespace, which the monitor's sockets must not keep alive.
     NamespaceWatch namespace_watch;
+    BackgroundTask<bool> steering_task;
   };
 
   // What a device and its qdiscs held when they were closed.
@@ -79,8 +82,11 @@ class TapHostPort final : public HostPortIo {
   void ReadDeviceChanges();
   void HandleDeviceChanges(TimePoint now);
   void ReadDevice();
+  // True if the device's queues may have frames. Only ReadFrame moves them to the port.
+  [[nodiscard]] bool HasDeviceInput() const;
   [[nodiscard]] bool HasInput() const { return HasDeviceInput() || !input_->empty(); }
   void CountKernelDrops();
+  void UpdateSteering();
   // Closing waits for the kernel's RTNL lock, which the end of a namespace holds for up to seconds.
   void BeginClose();
   void FinishClose();
@@ -111,6 +117,12 @@ class TapHostPort final : public HostPortIo {
   std::unique_ptr<TapInputQueue> input_;
   std::optional<TapQueueReader> reader_;
   TakenFrameLog taken_frames_{FileDescriptor()};
+  // What UpdateSteering has last compared with the device's program.
+  std::optional<ClassPlan> steered_classes_;
+  // See MarkInput: for each queue, the TapQueueReader's count that includes all marked frames, and
+  // then the store's serial that follows them.
+  std::array<uint64_t, kTapQueueCount> marked_counts_{};
+  std::optional<uint64_t> marked_serial_;
   TimePoint batch_time_;
   // The link carries queued frames while a batch is late, but not while backpressure holds them or
   // the switch is paused: this is the previous batch's time, at most kMaxLateness or one probe

@@ -18,17 +18,22 @@ constexpr size_t kOverflowDivisor = 64;
 // Beyond this many flows, a new one has no priority, unless it is that of ARP. That bounds the
 // number of empty flows.
 constexpr size_t kMaxPriorityFlowCount = 1024;
-// Bounds the work of FindEarlierFlow. Nearly every flow in old_flows_ has a backlog.
+// Bounds the work of FindEarlierFlow. Nearly every flow in old_flows has a backlog.
 constexpr size_t kMaxSearchedFlowCount = 8;
+// Each class leaves this fraction of the store's slots to the next higher one.
+constexpr size_t kClassReserveDivisor = 12;
 
 }  // namespace
 
 TapInputQueue::TapInputQueue(const Limits& limits, FlowFilter can_accept_flow,
-                             const PortStorage& storage, DestinationFunction get_destination)
+                             const PortStorage& storage, DestinationFunction get_destination,
+                             const ClassPlan& classes)
     : limits_(limits),
       can_accept_flow_(std::move(can_accept_flow)),
       get_destination_(std::move(get_destination)),
-      store_(storage, limits.max_frame_size, limits.capacity / GetCharge(0)) {
+      classes_(classes),
+      max_frame_count_(limits.capacity / GetCharge(0)),
+      store_(storage, limits.max_frame_size, max_frame_count_) {
   for (Slot* slot : store_.Recover()) RecoverSlot(slot);
   if (const auto read = store_.GetInterruptedRead()) {
     AddFrames(read->first, read->second, empty() ? GetMonotonicTime() : last_push_time_);
@@ -38,7 +43,10 @@ TapInputQueue::TapInputQueue(const Limits& limits, FlowFilter can_accept_flow,
 void TapInputQueue::RecoverSlot(Slot* slot) {
   last_push_time_ = slot->push_time;
   const std::optional<Ipv4Packet> packet = ParseIpv4Frame(store_.GetFrame(*slot));
-  if (Flow* flow = ClassifyFrame(packet, slot->queue_index)) return AppendEntry(*flow, slot);
+  const TrafficClass traffic_class = packet ? classes_.Classify(*packet) : kControlClass;
+  if (Flow* flow = FindFrameFlow(packet, traffic_class, slot->queue_index)) {
+    return AppendEntry(*flow, slot, traffic_class);
+  }
   if (packet->is_later_fragment()) {
     FlowKey key = GetFlowKey(*packet);
     key.source_port = slot->source_port;
@@ -57,45 +65,78 @@ size_t TapInputQueue::GetCharge(size_t frame_size) const {
   return std::max(frame_size, limits_.max_frame_size / kMaxSlotOverhead);
 }
 
-bool TapInputQueue::HasAcceptedFlow() const {
-  const auto is_accepted = [&](const Flow& flow) {
-    return (!flow.entries.empty() || flow.role == Role::kRepresentative) &&
-           can_accept_flow_(flow.key);
-  };
-  return !empty() && (std::any_of(new_flows_.begin(), new_flows_.end(), is_accepted) ||
-                      std::any_of(old_flows_.begin(), old_flows_.end(), is_accepted));
+bool TapInputQueue::MustYieldSpace(size_t queue_index) const {
+  const size_t reserve = queue_classes_[queue_index] * max_frame_count_ / kClassReserveDivisor;
+  return backlogs_[queue_index] > 0 && store_.frame_count() + reserve >= max_frame_count_;
 }
 
-TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key) {
+bool TapInputQueue::HasFrameBefore(uint64_t serial) const {
+  return held_fragments_.HasFragmentBefore(serial) ||
+         std::ranges::any_of(flows_, [&](const auto& entry) {
+           const Flow& flow = *entry.second;
+           return !flow.entries.empty() && flow.entries.front()->serial < serial;
+         });
+}
+
+bool TapInputQueue::HasAcceptedFlow() const {
+  const auto is_accepted = [&](const Flow& flow) {
+    return (!flow.entries.empty() || flow.role == Role::kRepresentative) && IsAccepted(flow);
+  };
+  return !empty() && std::ranges::any_of(class_flows_, [&](const ClassFlows& flows) {
+    return std::ranges::any_of(flows.new_flows, is_accepted) ||
+           std::ranges::any_of(flows.old_flows, is_accepted);
+  });
+}
+
+TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key, TrafficClass traffic_class) {
   const auto [entry, is_inserted] = flows_.try_emplace(key);
   FlowList::iterator& flow = entry->second;
+  FlowList& new_flows = class_flows_[traffic_class].new_flows;
   if (is_inserted) {
     if (free_flows_.empty()) free_flows_.push_back({.entries = std::pmr::list<Entry>(&memory_)});
-    FlowList& list =
-        flows_.size() <= kMaxPriorityFlowCount || key == FlowKey() ? new_flows_ : old_flows_;
-    list.splice(list.end(), free_flows_, free_flows_.begin());
-    flow = std::prev(list.end());
-    flow->is_new = &list == &new_flows_;
+    flow = free_flows_.begin();
+    flow->is_new = flows_.size() <= kMaxPriorityFlowCount || key == FlowKey();
+    flow->traffic_class = traffic_class;
     flow->key = key;
     flow->uses_ecn = false;
     flow->deficit = static_cast<ptrdiff_t>(limits_.quantum);
-  } else if (!flow->is_new && flow->entries.empty() && flow->deficit > 0) {
-    new_flows_.splice(new_flows_.end(), old_flows_, flow);
-    flow->is_new = true;
+    GetList(*flow).splice(GetList(*flow).end(), free_flows_, flow);
+    listed_classes_ |= GetClassBit(traffic_class);
+  } else if (flow->entries.empty()) {
+    if (flow->traffic_class != traffic_class) ChangeClass(flow, traffic_class);
+    if (!flow->is_new && flow->deficit > 0) {
+      new_flows.splice(new_flows.end(), GetList(*flow), flow);
+      flow->is_new = true;
+    }
   }
   // The ToR waits only briefly for an ARP reply.
-  if (key == FlowKey() && flow->is_new) new_flows_.splice(new_flows_.begin(), new_flows_, flow);
+  if (key == FlowKey() && flow->is_new) {
+    GetList(*flow).splice(GetList(*flow).begin(), GetList(*flow), flow);
+  }
   return *flow;
 }
 
+void TapInputQueue::ChangeClass(FlowList::iterator flow, TrafficClass traffic_class) {
+  FlowList& list = flow->role == Role::kSuspended
+                       ? class_flows_[flow->traffic_class].suspended_flows.at(flow->destination)
+                       : GetList(*flow);
+  ResumeNextFlow(flow);
+  flow->traffic_class = traffic_class;
+  flow->is_new = false;
+  GetList(*flow).splice(GetList(*flow).end(), list, flow);
+  listed_classes_ |= GetClassBit(traffic_class);
+  idle_classes_ = 0;
+}
+
 // Frames that are not IPv4 share the empty key.
-TapInputQueue::Flow* TapInputQueue::ClassifyFrame(std::optional<Ipv4Packet> packet,
-                                                  size_t queue_index) {
+TapInputQueue::Flow* TapInputQueue::FindFrameFlow(std::optional<Ipv4Packet> packet,
+                                                  TrafficClass traffic_class, size_t queue_index) {
+  queue_classes_[queue_index] = traffic_class;
   if (packet && packet->is_fragment()) return nullptr;
   const FlowKey key = packet ? GetFlowKey(*packet) : FlowKey();
   open_datagrams_.AddOtherFrame(queue_index);
   if (!held_fragments_.empty()) AppendFragments(held_fragments_.ReleaseBefore(key));
-  Flow& flow = GetFlow(key);
+  Flow& flow = GetFlow(key, traffic_class);
   flow.uses_ecn |= packet && packet->is_ecn_capable();
   return &flow;
 }
@@ -123,16 +164,22 @@ void TapInputQueue::ReleaseHeldFragments() {
 
 void TapInputQueue::AppendFragments(const HeldFragments::Fragments& fragments) {
   for (const auto& [key, slot] : fragments) {
-    Flow& flow = GetFlow(key);
+    const TrafficClass traffic_class = classes_.ClassifyFrame(store_.GetFrame(*slot));
+    Flow& flow = GetFlow(key, traffic_class);
     flow.destination = get_destination_(key);
-    AppendEntry(flow, slot);
+    AppendEntry(flow, slot, traffic_class);
     fragments_.emplace(std::pair(flow.destination, last_position_), &flow);
     ++flow.fragment_count;
   }
 }
 
-void TapInputQueue::AppendEntry(Flow& flow, Slot* slot) {
-  flow.entries.push_back({slot, ++last_position_});
+void TapInputQueue::AppendEntry(Flow& flow, Slot* slot, TrafficClass traffic_class) {
+  // A drop can have emptied the flow since GetFlow.
+  if (flow.entries.empty() && flow.traffic_class != traffic_class) {
+    ChangeClass(flows_.at(flow.key), traffic_class);
+  }
+  flow.entries.push_back({slot, ++last_position_, traffic_class});
+  idle_classes_ &= ~GetClassBit(traffic_class);
   const size_t charge = GetCharge(slot->frame_size);
   flow.byte_count += charge;
   byte_count_ += charge;
@@ -156,7 +203,8 @@ void TapInputQueue::AddFrames(const FrameSegmenter& read, size_t queue_index, Ti
     return;
   }
   const std::optional<Ipv4Packet> packet = ParseIpv4Frame(read.buffer());
-  Flow* flow = ClassifyFrame(packet, queue_index);
+  const TrafficClass traffic_class = packet ? classes_.Classify(*packet) : kControlClass;
+  Flow* flow = FindFrameFlow(packet, traffic_class, queue_index);
   const OpenDatagrams::Match match =
       flow != nullptr ? OpenDatagrams::Match{flow->key} : MatchFragment(*packet, queue_index, now);
   while (store_.unqueued_count() > 0) {
@@ -166,7 +214,7 @@ void TapInputQueue::AddFrames(const FrameSegmenter& read, size_t queue_index, Ti
     }
     Slot* slot = store_.Add(read, queue_index, now, match.key);
     if (slot == nullptr) continue;
-    flow != nullptr ? AppendEntry(*flow, slot) : AddFragment(slot, *packet, match);
+    flow != nullptr ? AppendEntry(*flow, slot, traffic_class) : AddFragment(slot, *packet, match);
   }
 }
 
@@ -174,41 +222,42 @@ bool TapInputQueue::SuspendFlow(FlowList& list) {
   Flow& flow = list.front();
   if (flow.role == Role::kRepresentative) return false;
   flow.destination = get_destination_(flow.key);
-  const auto [entry, is_first] = suspended_flows_.try_emplace(flow.destination);
+  const auto [entry, is_first] =
+      class_flows_[flow.traffic_class].suspended_flows.try_emplace(flow.destination);
   flow.role = is_first ? Role::kRepresentative : Role::kSuspended;
   if (!is_first) entry->second.splice(entry->second.end(), list, list.begin());
   return !is_first;
 }
 
 void TapInputQueue::ResumeIfEmpty(FlowList::iterator flow) {
-  if (flow->role != Role::kSuspended || !flow->entries.empty()) return;
-  old_flows_.splice(old_flows_.end(), suspended_flows_.at(flow->destination), flow);
-  flow->role = Role::kOrdinary;
-  flow->is_new = false;
+  if (flow->role == Role::kSuspended && flow->entries.empty()) {
+    ChangeClass(flow, flow->traffic_class);
+  }
 }
 
-void TapInputQueue::ResumeNextFlow(FlowList& list) {
-  Flow& flow = list.front();
-  if (std::exchange(flow.role, Role::kOrdinary) != Role::kRepresentative) return;
-  const auto entry = suspended_flows_.find(flow.destination);
+void TapInputQueue::ResumeNextFlow(FlowList::iterator flow) {
+  if (std::exchange(flow->role, Role::kOrdinary) != Role::kRepresentative) return;
+  std::map<size_t, FlowList>& suspended_flows = class_flows_[flow->traffic_class].suspended_flows;
+  const auto entry = suspended_flows.find(flow->destination);
   FlowList& suspended = entry->second;
   if (suspended.empty()) {
-    suspended_flows_.erase(entry);
+    suspended_flows.erase(entry);
     return;
   }
   suspended.front().role = Role::kRepresentative;
-  suspended.front().is_new = flow.is_new;
-  list.splice(std::next(list.begin()), suspended, suspended.begin());
+  suspended.front().is_new = flow->is_new;
+  GetList(*flow).splice(std::next(flow), suspended, suspended.begin());
 }
 
-TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
-  for (size_t rejected_count = 0; rejected_count < new_flows_.size() + old_flows_.size();) {
-    FlowList& list = new_flows_.empty() ? old_flows_ : new_flows_;
+TapInputQueue::Flow* TapInputQueue::SelectFlow(ClassFlows& flows) {
+  FlowList& old_flows = flows.old_flows;
+  for (size_t rejected_count = 0; rejected_count < flows.new_flows.size() + old_flows.size();) {
+    FlowList& list = flows.new_flows.empty() ? old_flows : flows.new_flows;
     Flow& flow = list.front();
-    const bool is_rejected = !flow.entries.empty() && !can_accept_flow_(flow.key);
-    if (!is_rejected) ResumeNextFlow(list);
+    const bool is_rejected = !flow.entries.empty() && !IsAccepted(flow);
+    if (!is_rejected) ResumeNextFlow(list.begin());
     if (flow.entries.empty()) {
-      if (&list == &old_flows_) {
+      if (&list == &old_flows) {
         flows_.erase(flow.key);
         free_flows_.splice(free_flows_.begin(), list, list.begin());
         rejected_count = 0;
@@ -217,27 +266,40 @@ TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
     } else if (is_rejected) {
       flow.was_rejected = true;
       if (SuspendFlow(list)) continue;
-      rejected_count += &list == &old_flows_ ? 1 : 0;
+      rejected_count += &list == &old_flows ? 1 : 0;
     } else if (flow.deficit > 0) {
-      return &list;
+      return &flow;
     } else {
       flow.deficit += static_cast<ptrdiff_t>(limits_.quantum);
       rejected_count = 0;
     }
     flow.is_new = false;
-    old_flows_.splice(old_flows_.end(), list, list.begin());
+    old_flows.splice(old_flows.end(), list, list.begin());
   }
   return nullptr;
 }
 
+TapInputQueue::Flow* TapInputQueue::SelectClassAndFlow(ClassSet& waiting_classes) {
+  while ((waiting_classes = listed_classes_ & ~idle_classes_) != 0) {
+    const TrafficClass traffic_class = scheduler_.Select(waiting_classes);
+    ClassFlows& flows = class_flows_[traffic_class];
+    if (Flow* flow = SelectFlow(flows)) return flow;
+    idle_classes_ |= GetClassBit(traffic_class);
+    if (flows.old_flows.empty()) listed_classes_ &= ~GetClassBit(traffic_class);
+  }
+  idle_classes_ = 0;
+  return nullptr;
+}
+
 TapInputQueue::Flow& TapInputQueue::FindEarlierFlow(Flow& flow) {
-  size_t searched_count = 0;
-  for (Flow& other : old_flows_) {
-    if (++searched_count > kMaxSearchedFlowCount) break;
-    if (!other.entries.empty() &&
-        other.entries.front()->push_time < flow.entries.front()->push_time &&
-        can_accept_flow_(other.key)) {
-      return other;
+  for (ClassFlows& flows : class_flows_) {
+    size_t searched_count = 0;
+    for (Flow& other : flows.old_flows) {
+      if (++searched_count > kMaxSearchedFlowCount) break;
+      if (!other.entries.empty() &&
+          other.entries.front()->push_time < flow.entries.front()->push_time && IsAccepted(other)) {
+        return other;
+      }
     }
   }
   return flow;
@@ -282,8 +344,11 @@ TapInputQueue::Flow& TapInputQueue::KeepFragmentOrder(Flow& flow) {
 }
 
 std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {
-  while (FlowList* list = SelectFlow()) {
-    Flow& front = list->front();
+  // The FlowFilter accepts a class again only in a later batch.
+  if (std::exchange(idle_time_, now) != now) idle_classes_ = 0;
+  ClassSet waiting_classes = 0;
+  while (Flow* next_flow = SelectClassAndFlow(waiting_classes)) {
+    Flow& front = *next_flow;
     // A flow that is served early repays that from its deficit.
     Flow& selected = front.entries.front()->push_time > link_time ? FindEarlierFlow(front) : front;
     // It also pays for the frames that must precede its own, so that other flows keep their turns.
@@ -292,10 +357,13 @@ std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {
     last_queue_index_ = flow.entries.front()->queue_index;
     Bytes frame = store_.GetFrame(*flow.entries.front().slot);
     const bool is_taken = !SignalCongestion(flow, frame, now - last_push_time_, now);
+    const TrafficClass traffic_class = selected.traffic_class;
     RemoveFirstEntry(flow, is_taken);
     if (flow.role == Role::kSuspended) ResumeIfEmpty(flows_.at(flow.key));
     if (!is_taken) continue;
     selected.deficit -= static_cast<ptrdiff_t>(frame.size());
+    scheduler_.Charge(traffic_class, frame.size(), waiting_classes | GetClassBit(traffic_class),
+                      classes_.minimum_shares);
     return frame;
   }
   return std::nullopt;
@@ -309,9 +377,12 @@ void TapInputQueue::RemoveFirstEntry(Flow& flow, bool is_taken) {
   backlogs_[entry->queue_index] -= charge;
   flow.entries.pop_front();
   if (flow.fragment_count > 0) {
-    flow.fragment_count -= fragments_.erase({flow.destination, entry.position});
+    flow.fragment_count -= fragments_.erase({flow.destination, uint64_t{entry.position}});
   }
   store_.Remove(*entry.slot, is_taken);
+  if (!flow.entries.empty() && flow.entries.front().traffic_class != flow.traffic_class) {
+    ChangeClass(flows_.at(flow.key), flow.entries.front().traffic_class);
+  }
 }
 
 bool TapInputQueue::SignalCongestion(Flow& flow, Bytes& frame, Duration delay, TimePoint now) {
@@ -366,9 +437,10 @@ void TapInputQueue::DropFromLargestFlows() {
 
 void TapInputQueue::ReleaseMemory() {
   flows_.clear();
-  suspended_flows_.clear();
+  class_flows_ = {};
+  listed_classes_ = 0;
   open_datagrams_ = {};
-  for (FlowList* list : {&new_flows_, &old_flows_, &free_flows_}) list->clear();
+  free_flows_.clear();
   store_.ReleaseMemory();
   memory_.release();
 }

@@ -7,7 +7,7 @@
 #include <map>
 #include <memory_resource>
 
-#include "core/wire/flow_hash.h"
+#include "core/config/class_plan.h"
 #include "daemon/io/held_fragments.h"
 #include "daemon/io/open_datagrams.h"
 #include "daemon/io/tap_frame_store.h"
@@ -15,16 +15,17 @@
 namespace suvi {
 
 // Whether the switch can take a packet of the flow now.
-using FlowFilter = std::function<bool(const FlowKey& flow)>;
-// Flows with the same result get the same answer from the FlowFilter.
+using FlowFilter = std::function<bool(const FlowKey& flow, TrafficClass traffic_class)>;
+// Flows of one class with the same result get the same answer from the FlowFilter.
 using DestinationFunction = std::function<size_t(const FlowKey& flow)>;
 
 // What a TAP host has sent and its link has yet to carry: the transmit queue of its NIC.
 //
-// The scheduler is that of FQ-CoDel (RFC 8290): deficit round-robin over flows, new flows first. It
-// serves one frame at a time, so a large segment delays another flow by one quantum at most. A flow
-// that the FlowFilter rejects waits, and the others pass it. Unlike in the RFC, flows have exact
-// keys, and only TCP loses a frame for delay alone. See journal/host-queues.md.
+// ClassScheduler selects a class. A flow has that of its next frame, so it stays in order. Within a
+// class, the scheduler is that of FQ-CoDel (RFC 8290): deficit round-robin over flows, new flows
+// first. It serves one frame at a time, so a large segment delays another flow by one quantum at
+// most. A flow that the FlowFilter rejects waits, and the others pass it. Unlike in the RFC, flows
+// have exact keys, and only TCP loses a frame for delay alone. See journal/host-queues.md.
 //
 // Only the frames of the device's kUnpausedQueue are dropped for lack of space or time. The caller
 // bounds the others by not reading their queues. The fragments for a destination leave in the order
@@ -46,9 +47,11 @@ class TapInputQueue {
     Duration timeout{};
   };
 
-  // Starts with the frames that the previous queue left in `storage`, or was reading.
+  // Starts with the frames that the previous queue left in `storage`, or was reading. `classes`
+  // must outlive the object.
   TapInputQueue(const Limits& limits, FlowFilter can_accept_flow, const PortStorage& storage,
-                DestinationFunction get_destination = HashFlow);
+                DestinationFunction get_destination = HashFlow,
+                const ClassPlan& classes = kDefaultClassPlan);
   TapInputQueue(const TapInputQueue&) = delete;
   TapInputQueue& operator=(const TapInputQueue&) = delete;
   ~TapInputQueue() = default;
@@ -56,8 +59,12 @@ class TapInputQueue {
   [[nodiscard]] bool empty() const { return byte_count_ == 0 && held_fragments_.empty(); }
   // False if Pop would return nothing.
   [[nodiscard]] bool HasAcceptedFlow() const;
+  // Whether a frame remains that was read before the one with `serial`.
+  [[nodiscard]] bool HasFrameBefore(uint64_t serial) const;
   // The bytes that the frames of a device queue count for.
   [[nodiscard]] size_t GetBacklog(size_t queue_index) const { return backlogs_[queue_index]; }
+  // Whether a device queue with a backlog must leave the rest of the store to higher classes.
+  [[nodiscard]] bool MustYieldSpace(size_t queue_index) const;
   [[nodiscard]] TapQueueSet GetYieldingQueues() const {
     return open_datagrams_.GetYieldingQueues();
   }
@@ -100,10 +107,11 @@ class TapInputQueue {
 
     Slot* slot;
     // Ascends in the order in which frames join their flows.
-    uint64_t position;
+    uint64_t position : 56;
+    TrafficClass traffic_class;
   };
 
-  // See suspended_flows_.
+  // See ClassFlows::suspended_flows.
   enum class Role : uint8_t { kOrdinary, kRepresentative, kSuspended };
 
   struct Flow {
@@ -116,7 +124,9 @@ class TapInputQueue {
     size_t byte_count = 0;
     ptrdiff_t deficit = 0;
     bool uses_ecn = false;
-    // It is in new_flows_.
+    // Of the ClassFlows that lists it.
+    TrafficClass traffic_class = kDefaultClass;
+    // It is in new_flows.
     bool is_new = false;
     // While its frames wait longer than `target`: when CoDel next acts, and how often it has.
     TimePoint signal_time = kNever;
@@ -124,31 +134,54 @@ class TapInputQueue {
     // The FlowFilter has rejected it during that time, so the wait is not only for the link.
     bool was_rejected = false;
     Role role = Role::kOrdinary;
-    // Its key in suspended_flows_ unless the role is kOrdinary, and in fragments_.
+    // Its key in suspended_flows unless the role is kOrdinary, and in fragments_.
     size_t destination = 0;
     // Of its entries.
     size_t fragment_count = 0;
   };
   using FlowList = std::list<Flow>;
 
+  struct ClassFlows {
+    // A flow stays listed, though empty, until it reaches the front of old_flows, so that it cannot
+    // starve the others by becoming new again. It has priority only for the rest of its deficit.
+    FlowList new_flows;
+    FlowList old_flows;
+    // Of the rejected flows of one destination, one stays in the lists above as their
+    // representative. The others wait here in turn, so that their number adds no work. None of them
+    // is empty.
+    std::map<size_t, FlowList> suspended_flows;
+  };
+
   [[nodiscard]] size_t GetCharge(size_t frame_size) const;
-  Flow& GetFlow(FlowKey key);
+  [[nodiscard]] bool IsAccepted(const Flow& flow) const {
+    return can_accept_flow_(flow.key, flow.traffic_class);
+  }
+  // The flow must not be suspended.
+  FlowList& GetList(const Flow& flow) {
+    ClassFlows& flows = class_flows_[flow.traffic_class];
+    return flow.is_new ? flows.new_flows : flows.old_flows;
+  }
+  // `traffic_class` is that of the frame that is about to join it.
+  Flow& GetFlow(FlowKey key, TrafficClass traffic_class);
+  void ChangeClass(FlowList::iterator flow, TrafficClass traffic_class);
   // Returns the flow of a frame that is no fragment, and null for a fragment.
-  Flow* ClassifyFrame(std::optional<Ipv4Packet> packet, size_t queue_index);
+  Flow* FindFrameFlow(std::optional<Ipv4Packet> packet, TrafficClass traffic_class,
+                      size_t queue_index);
   OpenDatagrams::Match MatchFragment(Ipv4Packet packet, size_t queue_index, TimePoint now);
   void RecoverSlot(Slot* slot);
   // Adds the frames of `read` that the store has yet to get.
   void AddFrames(const FrameSegmenter& read, size_t queue_index, TimePoint now);
   void AddFragment(Slot* slot, Ipv4Packet packet, const OpenDatagrams::Match& match);
   void AppendFragments(const HeldFragments::Fragments& fragments);
-  void AppendEntry(Flow& flow, Slot* slot);
+  void AppendEntry(Flow& flow, Slot* slot, TrafficClass traffic_class);
   // Returns false if the rejected front of `list` must stay in the rotation.
   bool SuspendFlow(FlowList& list);
   void ResumeIfEmpty(FlowList::iterator flow);
-  // If the front of `list` is a representative, the first suspended flow takes that role behind it.
-  void ResumeNextFlow(FlowList& list);
-  // Returns the list whose front is the flow to serve, or null.
-  FlowList* SelectFlow();
+  // If `flow` is a representative, the first suspended flow takes that role behind it.
+  void ResumeNextFlow(FlowList::iterator flow);
+  // Both return the flow to serve, or null. The second also sets the classes that competed.
+  Flow* SelectFlow(ClassFlows& flows);
+  Flow* SelectClassAndFlow(ClassSet& waiting_classes);
   // Returns an accepted flow whose next frame was pushed before that of `flow`, or else `flow`.
   Flow& FindEarlierFlow(Flow& flow);
   // All three return a flow of the same destination whose next frame must precede that of `flow`
@@ -164,15 +197,16 @@ class TapInputQueue {
   Limits limits_;
   FlowFilter can_accept_flow_;
   DestinationFunction get_destination_;
+  const ClassPlan& classes_;
+  size_t max_frame_count_;
   TapFrameStore store_;
   std::pmr::unsynchronized_pool_resource memory_;
-  // A flow stays listed, though empty, until it reaches the front of old_flows_, so that it cannot
-  // starve the others by becoming new again. It has priority only for the rest of its deficit.
-  FlowList new_flows_;
-  FlowList old_flows_;
-  // Of the rejected flows of one destination, one stays in the lists above as their representative.
-  // The others wait here in turn, so that their number adds no work. None of them is empty.
-  std::map<size_t, FlowList> suspended_flows_;
+  PerClass<ClassFlows> class_flows_;
+  ClassScheduler scheduler_;
+  // The classes that have listed flows, and those that have had none to serve at idle_time_.
+  ClassSet listed_classes_ = 0;
+  ClassSet idle_classes_ = 0;
+  TimePoint idle_time_;
   OpenDatagrams open_datagrams_;
   // Only of the device queues that can be paused. They count toward no backlog.
   HeldFragments held_fragments_;
@@ -187,6 +221,8 @@ class TapInputQueue {
   FlowList free_flows_;
   absl::flat_hash_map<FlowKey, FlowList::iterator> flows_;
   std::array<size_t, kTapQueueCount> backlogs_{};
+  // Of each device queue's last frame.
+  std::array<TrafficClass, kTapQueueCount> queue_classes_{};
   size_t byte_count_ = 0;
   TimePoint last_push_time_;
   size_t last_queue_index_ = 0;

@@ -4,6 +4,7 @@
 #include <bpf/libbpf.h>
 #include <linux/if_packet.h>
 
+#include <memory>
 #include <span>
 
 #include "base/errors.h"
@@ -59,11 +60,10 @@ FileDescriptor OpenFrameCounter(uint32_t counter_id) {
 }
 
 std::optional<SentFrameCounts> ReadFrameCounter(const FileDescriptor& counter) {
-  FrameCounterValue value;
-  if (!counter.is_open() || bpf_map_lookup_elem(counter.get(), &kCounterKey, &value) != 0) {
-    return std::nullopt;
-  }
-  return value.sent;
+  if (!counter.is_open()) return std::nullopt;
+  const auto value = std::make_unique<FrameCounterValue>();
+  if (bpf_map_lookup_elem(counter.get(), &kCounterKey, value.get()) != 0) return std::nullopt;
+  return value->sent;
 }
 
 // gso_segs is zero for an ordinary frame.

@@ -26,15 +26,39 @@ struct SentFrameCounts {
   // What has entered each queue while the device was open: the qdisc of a multi-queue device, and
   // the ring of another.
   std::array<uint64_t, kTapQueueCount> entered_counts{};
-  // See tap_steering.cc.
-  std::array<uint64_t, kSteeringGroupCount> group_states{};
 };
+
+// A flow slot or a group; see tap_steering.h.
+struct SteeringChoice {
+  static constexpr int kCountShift = 8;
+  static constexpr uint32_t kChoiceMask = (1 << kCountShift) - 1;
+
+  // The number of entered frames, modulo 2^24, above the choice: a slot's class, or a group's queue
+  // from kFirstHashedQueue on.
+  uint32_t state = 0;
+  // The ToR's count, above zeros.
+  uint32_t left_state = 0;
+};
+
+inline constexpr size_t kSteeringGroupCount = 256;
+// A flow beside n paused flows of other classes shares the pause of one in n of 4,096 cases.
+inline constexpr size_t kFlowSlotCount = 2 * size_t{4096};
+inline constexpr size_t kOpenDatagramCount = 32;
 
 struct FrameCounterValue {
   SentFrameCounts sent;
+  // The steering program counts a frame here before it changes anything else.
+  uint64_t begun_count = 0;
   // See TakenFrameLog.
   std::array<uint64_t, kTapQueueCount> taken_counts{};
-  std::array<uint64_t, kSteeringGroupCount> group_taken_counts{};
+  // HashSteeringClasses of the attached program.
+  uint64_t steering_hash = 0;
+  // Of the group that has last taken each queue.
+  std::array<uint64_t, kTapQueueCount> queue_classes{};
+  // The incomplete datagrams whose fragments do not use the queues of their own class.
+  std::array<uint64_t, kOpenDatagramCount> datagram_classes{};
+  std::array<PerClass<SteeringChoice>, kSteeringGroupCount> groups{};
+  std::array<SteeringChoice, kFlowSlotCount> flow_slots{};
 };
 
 FileDescriptor CreateFrameCounter();

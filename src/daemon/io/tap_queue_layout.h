@@ -1,14 +1,15 @@
-// The transmit queues of a TAP device that the fabric has created; see journal/pausable-ports.md.
+// The transmit queues of a TAP device that the fabric has created; see journal/pausable-ports.md
+// and journal/port-classes.md.
 //
 // A queue is a FIFO qdisc, whose packets stay charged to their sockets, followed by a short ring
-// that the ToR reads. The ToR pauses the senders of one queue by not reading it. All packets of a
-// flow use one queue, so only fields that fragments also have select it.
-//
-// Traffic classes would each get a copy of the queues from kTcpQueue on; Linux allows 256 queues.
+// that the ToR reads. The ToR pauses the senders of one queue by not reading it, so a queue has the
+// packets of one traffic class at a time.
 #pragma once
 
 #include <bitset>
 #include <cstddef>
+
+#include "base/traffic_class.h"
 
 namespace suvi {
 
@@ -16,16 +17,24 @@ namespace suvi {
 // address. No socket can be blocked for them, so the ToR always reads this queue, and drops from
 // its largest flows. It is also the only queue of a device that the user has created.
 inline constexpr size_t kUnpausedQueue = 0;
-// TCP slows down on ECN marks, so its backlog can be in the ToR, where each flow has its turn.
+// The first of one for each class. TCP slows down on ECN marks, so its backlog can be in the ToR,
+// where each flow has its turn.
 inline constexpr size_t kTcpQueue = 1;
-inline constexpr size_t kIcmpQueue = 2;
-// Other protocols use these, by their destination and protocol; see tap_steering.h.
-inline constexpr size_t kFirstHashedQueue = 3;
-inline constexpr size_t kHashedQueueCount = 13;
-inline constexpr size_t kSteeringGroupCount = 256;
-inline constexpr size_t kTapQueueCount = kFirstHashedQueue + kHashedQueueCount;
+// Only of the default class.
+inline constexpr size_t kIcmpQueue = kTcpQueue + kTrafficClassCount;
+// Other packets use these, by their class, destination and protocol; see tap_steering.h. Each class
+// has one of its own, and can take any of the shared ones that is empty.
+inline constexpr size_t kFirstHashedQueue = kIcmpQueue + 1;
+inline constexpr size_t kFirstSharedQueue = kFirstHashedQueue + kTrafficClassCount;
+inline constexpr size_t kSharedQueueCount = 14;
+inline constexpr size_t kTapQueueCount = kFirstSharedQueue + kSharedQueueCount;
 
 using TapQueueSet = std::bitset<kTapQueueCount>;
+
+// Of a class's queue from kTcpQueue, or from kFirstHashedQueue. The default class comes first.
+constexpr size_t GetQueueOffset(TrafficClass traffic_class) {
+  return traffic_class ^ kDefaultClass;
+}
 
 // In frames, of the backlog that cannot be paused: 50 ms of full-size frames at 1 Gbit/s.
 inline constexpr int kTapQueueLength = 4096;

@@ -31,11 +31,12 @@ VirtioHeader ParseHeader(Bytes bytes) {
 }  // namespace
 
 TapQueueReader::TapQueueReader(std::span<const FileDescriptor> queues, const Limits& limits,
-                               TapInputQueue& input)
+                               TapInputQueue& input, TakenFrameLog& log)
     : queues_(queues),
       limits_(limits),
       first_layout_index_(limits.tcp_backlog && queues.size() == 1 ? kTcpQueue : 0),
       input_(input),
+      log_(log),
       epoll_(CheckSystemCall(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
   for (uint32_t index = 0; index < queues.size(); ++index) {
     epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u32 = index}};
@@ -63,8 +64,8 @@ void TapQueueReader::BeginBatch() {
 
 size_t TapQueueReader::GetBacklogLimit(size_t layout_index) const {
   if (layout_index == kUnpausedQueue) return SIZE_MAX;
-  if (is_input_file_full_) return 0;
-  return layout_index == kTcpQueue ? limits_.tcp_backlog.value() : limits_.other_backlog;
+  if (is_input_file_full_ || input_.MustYieldSpace(layout_index)) return 0;
+  return layout_index < kIcmpQueue ? limits_.tcp_backlog.value() : limits_.other_backlog;
 }
 
 TapQueueSet TapQueueReader::GetReadableQueues() const {
@@ -108,6 +109,8 @@ bool TapQueueReader::ReadQueue(size_t index) {
   const TimePoint now = GetMonotonicTime();
   if (frame) {
     const size_t frame_count = input_.Push(ParseHeader(header), *frame, now, layout_index);
+    log_.AddRead(index, *frame, frame_count);
+    frame_counts_[index] += frame_count;
     ++read_count_;
     // A large segment can be cut into tiny frames.
     read_size_ += std::max(frame->size(), frame_count * kMaxTcpFrameHeaderSize);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/io/poll_set.h"
+#include "daemon/io/taken_frame_log.h"
 #include "daemon/io/tap_input_queue.h"
 #include "daemon/io/tap_qdiscs.h"
 
@@ -12,15 +13,15 @@ namespace suvi {
 class TapQueueReader {
  public:
   struct Limits {
-    // In bytes. Nothing if the device cannot be paused.
+    // In bytes, of each class. Nothing if the device cannot be paused.
     std::optional<size_t> tcp_backlog;
     // Of each later queue.
     size_t other_backlog = 0;
   };
 
   // All arguments must outlive the object.
-  TapQueueReader(std::span<const FileDescriptor> queues, const Limits& limits,
-                 TapInputQueue& input);
+  TapQueueReader(std::span<const FileDescriptor> queues, const Limits& limits, TapInputQueue& input,
+                 TakenFrameLog& log);
 
   void AddToPoll(PollSet& poll_set, bool can_read);
   // Call it after the poll.
@@ -35,6 +36,8 @@ class TapQueueReader {
   [[nodiscard]] size_t GetLastQueueIndex() const {
     return input_.last_queue_index() - std::min(input_.last_queue_index(), first_layout_index_);
   }
+  // The frames that this object has read from a queue.
+  [[nodiscard]] uint64_t GetFrameCount(size_t index) const { return frame_counts_[index]; }
   // For a device without backpressure: the queues whose senders must slow down. Call it after
   // ReadQueues.
   TapQueueSet UpdateThrottledQueues();
@@ -52,6 +55,7 @@ class TapQueueReader {
   Limits limits_;
   size_t first_layout_index_;
   TapInputQueue& input_;
+  TakenFrameLog& log_;
   // Edge-triggered, so that all queues cost the switch's poll as much as one descriptor.
   FileDescriptor epoll_;
   PollEvents events_ = 0;
@@ -59,6 +63,7 @@ class TapQueueReader {
   // Both are by the index in queues_. The first are not known to be empty.
   TapQueueSet ready_queues_;
   TapQueueSet throttled_queues_;
+  std::array<uint64_t, kTapQueueCount> frame_counts_{};
   // Of this batch.
   size_t read_count_ = 0;
   size_t read_size_ = 0;

@@ -46,7 +46,7 @@ class PortKillTest : public testing::Test {
     StreamHostPort port(socket_path_, 0, std::chrono::seconds(5), storage_);
     client_ = ConnectClient(socket_path_);
     PollSet poll_set;
-    port.AddToPoll(poll_set, /*can_read=*/false);
+    port.AddToPoll(poll_set, /*readable_classes=*/0);
     poll_set.Wait(Duration::zero());
     port.BeginBatch({});
     return port.ExportState();
@@ -103,7 +103,7 @@ TEST_F(PortKillTest, StreamPortReturnsEachFrameOfOneConnectionOnce) {
           StreamHostPort port(socket_path_, 1e6, std::chrono::seconds(5), storage_,
                               std::move(state));
           for (;; port.BeginBatch({})) {
-            for (; const auto frame = port.ReadFrame(); test_storage_.CountFrame()) {
+            for (; const auto frame = port.ReadFrame(kAllClasses); test_storage_.CountFrame()) {
               if (std::string(frame->begin(), frame->end()) != MakeFrame(storage_.rx_frames()))
                 return;
             }
@@ -119,6 +119,61 @@ TEST_F(PortKillTest, StreamPortReturnsEachFrameOfOneConnectionOnce) {
         });
   }
   EXPECT_GE(storage_.rx_frames(), kKillCount);
+  EXPECT_EQ(storage_.counters.refused.GetTotal(), 0);
+}
+
+TEST_F(PortKillTest, StreamPortReturnsEachFrameOfAllClassConnectionsOnce) {
+  PerClass<FileDescriptor> clients;
+  HostIoState state;
+  {
+    StreamHostPort port(socket_path_, 0, std::chrono::seconds(5), storage_);
+    for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+      clients[index] = ConnectClient(socket_path_, index);
+    }
+    PollSet poll_set;
+    port.AddToPoll(poll_set, /*readable_classes=*/0);
+    poll_set.Wait(Duration::zero());
+    port.BeginBatch({});
+    state = port.ExportState();
+  }
+  // The class of the frame that follows each value of rx_frames. It is stored before that rises.
+  const MemoryMap log = MemoryMap::CreateShared(1 << 24);
+  const ClassPlan classes{.minimum_shares = {0, 25, 25, 25}};
+  PerClass<std::string> unsent;
+  PerClass<uint64_t> sent_counts{};
+  PerClass<uint64_t> taken_counts{};
+  uint64_t logged_count = 0;
+  for (int kill_index = 0; kill_index < kKillCount && !HasFailure(); ++kill_index) {
+    for (; logged_count < storage_.rx_frames(); ++logged_count) {
+      ++taken_counts[log.bytes()[logged_count]];
+    }
+    RunAndKill(
+        [&] {
+          StreamHostPort port(socket_path_, 1e6, std::chrono::seconds(5), storage_,
+                              std::move(state), classes);
+          for (;; port.BeginBatch({})) {
+            for (; const auto frame = port.ReadFrame(kAllClasses); test_storage_.CountFrame()) {
+              const TrafficClass index = log.bytes()[storage_.rx_frames()] = frame->front();
+              if (std::string(frame->begin() + 1, frame->end()) != MakeFrame(taken_counts[index]++))
+                return;
+              OrderStores();
+            }
+            port.FinishReading();
+          }
+        },
+        [&] { return storage_.rx_frames(); },
+        [&] {
+          const size_t index = random_.DrawBelow(kTrafficClassCount);
+          std::string& text = unsent[index];
+          while (text.size() < 30'000) {
+            text += EncodeFrame(static_cast<char>(index) + MakeFrame(sent_counts[index]++));
+          }
+          const size_t size = 1 + random_.DrawBelow(30'000);
+          text.erase(
+              0, std::max<ssize_t>(send(clients[index].get(), text.data(), size, MSG_DONTWAIT), 0));
+        });
+  }
+  EXPECT_GT(std::ranges::min(taken_counts), 0);
   EXPECT_EQ(storage_.counters.refused.GetTotal(), 0);
 }
 
@@ -201,7 +256,7 @@ TEST_F(PortKillTest, TapQueueReturnsEachFrameOnceAndInOrder) {
     return true;
   };
   const VirtioHeader header = MakeGsoHeader(100 / kSegmentFrameCount);
-  const FlowFilter accept_flow = [](const FlowKey&) { return true; };
+  const FlowFilter accept_flow = [](const FlowKey&, TrafficClass) { return true; };
   for (int kill_index = 0; kill_index < kKillCount && !HasFailure(); ++kill_index) {
     const auto count_unaccounted_frames = [&] {
       return static_cast<int64_t>(segment_count.Get() * kSegmentFrameCount - storage_.rx_frames() -
@@ -284,7 +339,7 @@ TEST_F(PortKillTest, ReadWithoutAChecksumDoesNotDependOnTheFile) {
 }
 
 TEST_F(PortKillTest, NextProcessResumesAnUnparsedTapRead) {
-  const FlowFilter accept_flow = [](const FlowKey&) { return true; };
+  const FlowFilter accept_flow = [](const FlowKey&, TrafficClass) { return true; };
   const Frame segment = BuildFrame({.payload_size = 3000});
   {
     TapInputQueue queue(kTapLimits, {}, storage_);
@@ -310,7 +365,7 @@ TEST_F(PortKillTest, UnparsedTapReadIsCountedIfAnotherPortHasReadSince) {
 }
 
 TEST_F(PortKillTest, InterruptedTapReadOfATruncatedFrameGainsNoBytes) {
-  const FlowFilter accept_flow = [](const FlowKey&) { return true; };
+  const FlowFilter accept_flow = [](const FlowKey&, TrafficClass) { return true; };
   Frame frame = BuildFrame({.payload_size = 1000});
   storage_.CommitTapReadTotals({7, 5000}, /*is_same_device=*/false);
   {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "daemon/holder/holder_client.h"
+#include "daemon/io/class_connection.h"
 #include "daemon/io/port_storage.h"
 #include "daemon/io/socket_calls.h"
 
@@ -53,8 +54,10 @@ class TestStorage {
       std::make_unique<HolderClient>(directory_.path(), "tor", GetState().commits);
 };
 
-inline FileDescriptor ConnectClient(const std::string& path) {
+inline FileDescriptor ConnectClient(const std::string& path,
+                                    TrafficClass traffic_class = kDefaultClass) {
   FileDescriptor client(CheckSystemCall(socket(AF_UNIX, SOCK_STREAM, 0), "socket"));
+  if (traffic_class != kDefaultClass) BindClassAddress(client, traffic_class);
   CheckSystemCall(ConnectUnixSocket(client, path), "connect");
   return client;
 }

@@ -22,7 +22,7 @@ class StreamHostPortTest : public testing::Test {
   // Returns whether the port would have woken the switch.
   bool BeginBatch(bool can_read) {
     PollSet poll_set;
-    port.AddToPoll(poll_set, can_read);
+    port.AddToPoll(poll_set, can_read ? kAllClasses : 0);
     const bool has_event = poll_set.Wait(Duration::zero());
     port.BeginBatch({});
     return has_event;
@@ -31,7 +31,8 @@ class StreamHostPortTest : public testing::Test {
   std::vector<std::string> ReadUntilIdle() {
     std::vector<std::string> frames;
     while (BeginBatch(true)) {
-      while (const auto frame = port.ReadFrame()) frames.emplace_back(frame->begin(), frame->end());
+      while (const auto frame = port.ReadFrame(kAllClasses))
+        frames.emplace_back(frame->begin(), frame->end());
     }
     return frames;
   }
@@ -61,6 +62,35 @@ class StreamHostPortTest : public testing::Test {
   Counter& malformed_count = storage.Get().counters.refused[RefusalReason::kMalformed];
   StreamHostPort port{path, 0, kHoldTimeout, storage.Get()};
 };
+
+// A frame without an IPv4 packet is in the control class.
+TEST_F(StreamHostPortTest, ConnectionPausesWithTheClassOfItsLastFrame) {
+  const FileDescriptor client = ConnectClient(path);
+  const FileDescriptor bulk_client = ConnectClient(path, kBulkClass);
+  SendText(client, EncodeFrame("main"));
+  SendText(bulk_client, EncodeFrame("first") + EncodeFrame("second"));
+  SendText(ConnectClient(path, kTrainingClass), EncodeFrame("training"));
+  BeginBatch(true);
+  const auto read_frames = [&](ClassSet classes) {
+    std::vector<std::string> frames;
+    while (const auto frame = port.ReadFrame(classes)) {
+      frames.emplace_back(frame->begin(), frame->end());
+    }
+    return frames;
+  };
+  port.MarkInput();
+  EXPECT_THAT(read_frames(kAllClasses & ~GetClassBit(kBulkClass)), ElementsAre("training", "main"));
+  EXPECT_THAT(read_frames(GetClassBit(kBulkClass)), ElementsAre("first"));
+  EXPECT_FALSE(port.HasBufferedFrame(GetClassBit(kBulkClass)));
+  SendText(client, EncodeFrame("unmarked"));
+  EXPECT_EQ(port.FindMarkedInputEnd(), std::nullopt);
+  EXPECT_THAT(read_frames(GetClassBit(kControlClass)), ElementsAre("second"));
+  EXPECT_EQ(port.FindMarkedInputEnd(), 0);
+
+  EXPECT_EQ(WriteFrame("reply"), 1);
+  EXPECT_EQ(ReceiveWaitingText(client), EncodeFrame("reply"));
+  EXPECT_EQ(ReceiveWaitingText(bulk_client), "");
+}
 
 TEST_F(StreamHostPortTest, ReadsOldConnectionsFirstAndWritesToTheNewest) {
   SendText(ConnectClient(path), EncodeFrame("first") + EncodeFrame("truncated").substr(0, 7));
@@ -129,7 +159,7 @@ TEST_F(StreamHostPortTest, OnlyInputOfTheConnectedClientIsCurrent) {
   SendText(client, EncodeFrame("current"));
   std::vector<bool> stale_flags;
   while (BeginBatch(true)) {
-    while (port.ReadFrame()) stale_flags.push_back(port.IsInputStale());
+    while (port.ReadFrame(kAllClasses)) stale_flags.push_back(port.IsInputStale());
   }
   EXPECT_THAT(stale_flags, ElementsAre(true, true, false));
 }
@@ -225,7 +255,7 @@ TEST_F(StreamHostPortTest, SuccessorContinuesAPartlyReadFrameAndABlockedWrite) {
   const std::string input = EncodeFrame("first") + EncodeFrame("second") + EncodeFrame("third");
   SendText(client, input.substr(0, input.size() - 2));
   BeginBatch(true);
-  ASSERT_TRUE(port.ReadFrame());
+  ASSERT_TRUE(port.ReadFrame(kAllClasses));
   storage.CountFrame();
   std::vector<std::string> output = MakeEncodedFrames();
   size_t written_count = WriteFrames(output);
@@ -236,7 +266,7 @@ TEST_F(StreamHostPortTest, SuccessorContinuesAPartlyReadFrameAndABlockedWrite) {
   SendText(client, input.substr(input.size() - 2));
   successor.BeginBatch({});
   std::vector<std::string> frames;
-  while (const auto frame = successor.ReadFrame())
+  while (const auto frame = successor.ReadFrame(kAllClasses))
     frames.emplace_back(frame->begin(), frame->end());
   EXPECT_THAT(frames, ElementsAre("second", "third"));
   std::string received;
@@ -277,13 +307,13 @@ TEST_F(StreamHostPortTest, SuccessorSkipsAHeldConnectionThatWasReadToItsEnd) {
   HostIoState outdated_state = port.ExportState();
   ASSERT_EQ(outdated_state.connection_ids.size(), 2);
   BeginBatch(true);
-  for (; port.ReadFrame(); BeginBatch(true)) storage.CountFrame();
+  for (; port.ReadFrame(kAllClasses); BeginBatch(true)) storage.CountFrame();
   ReadUntilIdle();
 
   StreamHostPort successor(path, 0, kHoldTimeout, storage.Get(), std::move(outdated_state));
   SendText(client, input.substr(5));
   successor.BeginBatch({});
-  const std::optional<Bytes> frame = successor.ReadFrame();
+  const std::optional<Bytes> frame = successor.ReadFrame(kAllClasses);
   ASSERT_TRUE(frame);
   EXPECT_EQ(std::string(frame->begin(), frame->end()), "new");
   EXPECT_EQ(malformed_count.Get(), 0);

@@ -38,7 +38,7 @@ class TestPort {
     }
     state.device_properties.has_backpressure &= may_have_backpressure;
     port.emplace(
-        record, config_, storage_.Get(), [](const FlowKey& /*flow*/) { return true; },
+        record, config_, storage_.Get(), [](const FlowKey&, TrafficClass) { return true; },
         std::move(state));
     address_ = port->ExportState().device_mac;
   }
@@ -59,7 +59,7 @@ class TestPort {
 
   void RunBatch() {
     PollSet poll_set;
-    port->AddToPoll(poll_set, /*can_read=*/false);
+    port->AddToPoll(poll_set, /*readable_classes=*/0);
     poll_set.Wait(Duration::zero());
     port->BeginBatch(GetMonotonicTime());
   }
@@ -167,13 +167,13 @@ TEST(TapHostPortTest, WithoutBackpressureAQueueIsThrottledUntilItsBacklogHasLeft
     const auto wait_for_buckets = [&](const std::string& rate, int count, bool takes_frames) {
       for (int attempt = 0; attempt < 2000; ++attempt) {
         test_port.RunBatch();
-        while (takes_frames && test_port.port->ReadFrame()) {
+        while (takes_frames && test_port.port->ReadFrame(kAllClasses)) {
         }
         if (CountTokenBuckets(rate) == count) return true;
       }
       return false;
     };
-    ASSERT_TRUE(wait_for_buckets("64Mbit", kTapQueueCount - 2, /*takes_frames=*/true));
+    ASSERT_TRUE(wait_for_buckets("64Mbit", kTapQueueCount - kIcmpQueue, /*takes_frames=*/true));
     const FileDescriptor sender = OpenSocket(AF_INET);
     const int buffer_size = 8 << 20;
     setsockopt(sender.get(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer_size, sizeof buffer_size);
@@ -184,7 +184,7 @@ TEST(TapHostPortTest, WithoutBackpressureAQueueIsThrottledUntilItsBacklogHasLeft
              reinterpret_cast<const sockaddr*>(&gateway), sizeof gateway);
     }
     EXPECT_TRUE(wait_for_buckets("1Mbit", 1, /*takes_frames=*/false));
-    EXPECT_TRUE(wait_for_buckets("64Mbit", kTapQueueCount - 2, /*takes_frames=*/true));
+    EXPECT_TRUE(wait_for_buckets("64Mbit", kTapQueueCount - kIcmpQueue, /*takes_frames=*/true));
   });
 }
 

@@ -58,9 +58,10 @@ class TapInputQueueTest : public testing::Test {
   size_t marked_count_ = 0;
   TestStorage storage_;
   Counter& drop_count_ = storage_.Get().counters.refused[RefusalReason::kTapOverflow];
-  TapInputQueue queue_{kLimits,
-                       [this](const FlowKey& flow) { return HashFlow(flow) != rejected_hash_; },
-                       storage_.Get()};
+  TapInputQueue queue_{
+      kLimits,
+      [this](const FlowKey& flow, TrafficClass) { return HashFlow(flow) != rejected_hash_; },
+      storage_.Get()};
 };
 
 TEST_F(TapInputQueueTest, SmallFlowPassesTheRestOfALargeSegment) {
@@ -70,6 +71,63 @@ TEST_F(TapInputQueueTest, SmallFlowPassesTheRestOfALargeSegment) {
   EXPECT_THAT(PopIds(2), ElementsAre(500, 2));
   EXPECT_EQ(PopIds().size(), 57);
   EXPECT_TRUE(queue_.empty());
+}
+
+TEST_F(TapInputQueueTest, HigherClassGoesFirstAndALowerOneKeepsItsShare) {
+  for (uint16_t port = 1; port <= 20; ++port) {
+    Push({.port = port, .id = 60'000, .type_of_service = 8 << 2});
+  }
+  for (int count = 0; count < 1000; ++count) {
+    queue_.Push({}, BuildFrame({.port = 99, .id = 1, .type_of_service = 34 << 2}), now_, kTcpQueue);
+  }
+  EXPECT_THAT(PopIds(100), testing::Each(1));
+  EXPECT_NEAR(std::ranges::count(PopIds(900), 60'000), 20, 4);
+}
+
+TEST_F(TapInputQueueTest, FlowsThatChangeTheirClassesStayInOrderWhileClassesPause) {
+  std::mt19937 random(1);
+  ClassSet readable_classes = 0;
+  TestStorage storage;
+  TapInputQueue queue(
+      kLimits,
+      [&](const FlowKey&, TrafficClass value) {
+        return (readable_classes & GetClassBit(value)) != 0;
+      },
+      storage.Get(), [](const FlowKey& flow) -> size_t { return flow.source_port % 2; });
+  std::array<uint16_t, 8> sent_counts{};
+  std::array<uint16_t, 8> taken_counts{};
+  for (int step = 0; step < 5000 || !queue.empty(); ++step, now_ += std::chrono::microseconds(1)) {
+    ASSERT_LT(step, 10'000);
+    const uint16_t port = random() % sent_counts.size();
+    const uint8_t service = std::array{46, 34, 0, 8}[random() % 4] << 2;
+    if (step < 5000) {
+      queue.Push({},
+                 BuildFrame({.port = port, .id = sent_counts[port]++, .type_of_service = service}),
+                 now_, kTcpQueue);
+    }
+    readable_classes = random() % (kAllClasses + 1);
+    for (int count = random() % 4; count > 0; --count, storage.CountFrame()) {
+      const bool has_accepted_flow = queue.HasAcceptedFlow();
+      const std::optional<Bytes> frame = queue.Pop(now_);
+      if (!frame) break;
+      ASSERT_TRUE(has_accepted_flow);
+      ASSERT_NE(readable_classes & GetClassBit(kDefaultClassPlan.ClassifyFrame(*frame)), 0);
+      ASSERT_EQ(LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]),
+                taken_counts[LoadInteger<uint16_t>(&(*frame)[kTestTcpOffset])]++);
+    }
+  }
+  EXPECT_EQ(taken_counts, sent_counts);
+}
+
+TEST_F(TapInputQueueTest, SmallBulkFramesLeaveSlotsToHigherClasses) {
+  const size_t bulk_queue = kTcpQueue + GetQueueOffset(kBulkClass);
+  const Frame frame = BuildFrame({.payload_size = 0, .type_of_service = 8 << 2});
+  while (!queue_.MustYieldSpace(bulk_queue)) queue_.Push({}, frame, now_, bulk_queue);
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_FALSE(queue_.MustYieldSpace(kTcpQueue));
+    queue_.Push({}, BuildFrame({.port = 2}), now_, kTcpQueue);
+  }
+  EXPECT_EQ(drop_count_.Get(), 0);
 }
 
 TEST_F(TapInputQueueTest, BacklogUsesTheLinkTimeBeforeANewFlowArrived) {
@@ -99,7 +157,7 @@ TEST_F(TapInputQueueTest, NextQueueHasTheFramesThatTheCoreDidNotTake) {
   EXPECT_THAT(PopIds(2), ElementsAre(0, 1));
   ASSERT_TRUE(queue_.Pop(now_));
   TapInputQueue next_queue(
-      kLimits, [](const FlowKey&) { return true; }, storage_.Get());
+      kLimits, [](const FlowKey&, TrafficClass) { return true; }, storage_.Get());
   for (const uint16_t id : {2, 3, 4}) {
     EXPECT_TRUE(std::ranges::equal(next_queue.Pop(now_).value(),
                                    BuildFrame({.sequence = 1000U * id, .id = id})));
@@ -138,7 +196,7 @@ TEST_F(TapInputQueueTest, SmallFlowPassesTheFragmentsOfAnother) {
 
 TEST_F(TapInputQueueTest, OnlyUnfragmentedPacketsComeBetweenTheFragmentsOfADatagram) {
   TapInputQueue queue(
-      kLimits, [](const FlowKey&) { return true; }, storage_.Get(),
+      kLimits, [](const FlowKey&, TrafficClass) { return true; }, storage_.Get(),
       [](const FlowKey& flow) -> size_t { return flow.destination; });
   const auto push_frame = [&](const TestSegment& segment) {
     Frame frame = BuildFrame(segment);
@@ -169,7 +227,7 @@ int MeasureFragmentDistance(TapInputQueue::Limits limits, int protocol_count, in
   limits.capacity = 40'000'000;
   TestStorage storage;
   TapInputQueue queue(
-      limits, [](const FlowKey&) { return true; }, storage.Get(),
+      limits, [](const FlowKey&, TrafficClass) { return true; }, storage.Get(),
       [](const FlowKey& flow) -> size_t { return flow.destination; });
   // By protocol and IP identification.
   std::map<std::pair<uint8_t, uint16_t>, int> last_positions;
@@ -259,7 +317,7 @@ class BusyLink {
   TestStorage storage_;
   TapInputQueue queue_{
       {.capacity = 2'000'000, .quantum = 1066, .max_frame_size = 1514, .timeout = 500ms},
-      [](const FlowKey&) { return true; },
+      [](const FlowKey&, TrafficClass) { return true; },
       storage_.Get(),
       [](const FlowKey& flow) -> size_t { return flow.destination; }};
 };
@@ -393,7 +451,7 @@ class TapFragmentQueueTest : public testing::Test {
                               .max_frame_size = 1514,
                               .target = 5ms,
                               .timeout = 1000ms},
-        [](const FlowKey&) { return true; }, storage_.Get(),
+        [](const FlowKey&, TrafficClass) { return true; }, storage_.Get(),
         [](const FlowKey& flow) -> size_t { return flow.destination; });
   }
 
@@ -471,7 +529,7 @@ TEST_F(TapInputQueueTest, ArpHasPriorityAmongAnyNumberOfFlows) {
     TapInputQueue::Limits limits = kLimits;
     limits.capacity = 1 << 20;
     TapInputQueue queue(
-        limits, [](const FlowKey&) { return true; }, storage_.Get());
+        limits, [](const FlowKey&, TrafficClass) { return true; }, storage_.Get());
     for (uint16_t port = 1; port <= 3000; ++port) {
       Frame frame = BuildFrame({.port = port, .payload_size = 1});
       queue.Push({}, frame, now_);
@@ -506,7 +564,7 @@ TEST_F(TapInputQueueTest, StallOfTheSwitchDoesNotCountTowardTheTimeout) {
 TEST_F(TapInputQueueTest, FlowsOfABlockedDestinationAddNoWork) {
   size_t filter_call_count = 0;
   const auto get_destination = [](const FlowKey& flow) -> size_t { return flow.protocol; };
-  const auto accept_tcp = [&](const FlowKey& flow) {
+  const auto accept_tcp = [&](const FlowKey& flow, TrafficClass) {
     ++filter_call_count;
     return flow.protocol == IPPROTO_TCP;
   };
@@ -532,7 +590,10 @@ TEST_F(TapInputQueueTest, EachFrameLeavesInOrderOrIsCountedAmidFragmentsAndRejec
   std::bitset<3> blocked_destinations;
   const auto get_destination = [](const FlowKey& flow) -> size_t { return flow.source_port % 3; };
   TapInputQueue queue(
-      kLimits, [&](const FlowKey& flow) { return !blocked_destinations[get_destination(flow)]; },
+      kLimits,
+      [&](const FlowKey& flow, TrafficClass) {
+        return !blocked_destinations[get_destination(flow)];
+      },
       storage_.Get(), get_destination);
   // A frame's sequence number, modulo kFlowCount, is its flow.
   std::array<uint32_t, kFlowCount> last_sequences{};

@@ -11,7 +11,7 @@ TEST(TapOverflowCountersTest, CountsTheFramesAndBytesOfAnOverflow) {
   TestStorage storage;
   TapInputQueue queue(
       {.capacity = 200'000, .quantum = 1066, .max_frame_size = 1514},
-      [](const FlowKey& /*flow*/) { return true; }, storage.Get());
+      [](const FlowKey&, TrafficClass) { return true; }, storage.Get());
   Frame frame = BuildFrame({.payload_size = 1000});
   for (int index = 0; index < 300; ++index) queue.Push({}, frame, TimePoint());
   const SwitchCounters& counters = storage.Get().counters;

@@ -33,7 +33,7 @@ class TapQueueReaderTest : public testing::Test {
       rings_.emplace_back(sockets[1]);
     }
     reader_.emplace(rings_, TapQueueReader::Limits{1 << 20, kBacklogFrameCount * kFrameSize},
-                    input_);
+                    input_, log_);
   }
 
   // Returns false if the ring is full.
@@ -63,9 +63,10 @@ class TapQueueReaderTest : public testing::Test {
   std::optional<uint8_t> rejected_protocol_;
   TapInputQueue input_{
       {.capacity = 2'000'000, .quantum = kFrameSize, .max_frame_size = 1514, .timeout = 1000ms},
-      [this](const FlowKey& flow) { return flow.protocol != rejected_protocol_; },
+      [this](const FlowKey& flow, TrafficClass) { return flow.protocol != rejected_protocol_; },
       storage_.Get(),
       [](const FlowKey& flow) -> size_t { return flow.protocol == IPPROTO_UDP ? 1 : 0; }};
+  TakenFrameLog log_{FileDescriptor()};
   std::optional<TapQueueReader> reader_;
 };
 

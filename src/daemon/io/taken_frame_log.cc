@@ -1,0 +1,122 @@
+#include "daemon/io/taken_frame_log.h"
+
+#include <sys/mman.h>
+
+#include <atomic>
+
+#include "base/errors.h"
+#include "daemon/io/tap_steering.h"
+
+namespace suvi {
+namespace {
+
+template <typename Count>
+Count LoadCount(Count& count) {
+  return std::atomic_ref(count).load();
+}
+
+template <typename Count>
+void StoreCount(Count& count, Count value) {
+  std::atomic_ref(count).store(value, std::memory_order_release);
+}
+
+uint32_t LoadEnteredState(SteeringChoice& choice) {
+  return LoadCount(choice.state) & ~SteeringChoice::kChoiceMask;
+}
+
+// XDP can add frames that the steering program has not counted.
+void AddLeftFrames(SteeringChoice& choice, size_t frame_count) {
+  const uint32_t increment = std::min<size_t>(frame_count << SteeringChoice::kCountShift,
+                                              LoadEnteredState(choice) - choice.left_state);
+  StoreCount(choice.left_state, choice.left_state + increment);
+}
+
+}  // namespace
+
+TakenFrameLog::TakenFrameLog(const FileDescriptor& counter) {
+  if (!counter.is_open()) return;
+  constexpr size_t kSize = sizeof(FrameCounterValue);
+  void* address = mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, counter.get(), 0);
+  CheckSystemCall(address == MAP_FAILED ? -1 : 0, "map the frame counter");
+  value_.reset(static_cast<FrameCounterValue*>(address),
+               [](FrameCounterValue* value) { munmap(value, kSize); });
+}
+
+void TakenFrameLog::AddRead(size_t queue_index, Bytes frame, size_t frame_count) {
+  if (!value_ || queue_index == kUnpausedQueue) return;
+  if (const std::optional<size_t> index = GetFlowSlotIndex(frame)) {
+    AddLeftFrames(value_->flow_slots[*index], frame_count);
+  }
+}
+
+// Two classes share a queue only if they have taken it at the same instant.
+SteeringChoice* TakenFrameLog::FindGroup(size_t queue_index, Bytes frame) const {
+  const std::optional<size_t> index =
+      queue_index >= kFirstHashedQueue ? GetGroupIndex(frame) : std::nullopt;
+  if (!index) return nullptr;
+  SteeringChoice* found_group = nullptr;
+  for (SteeringChoice& group : value_->groups[*index]) {
+    const uint32_t state = LoadCount(group.state);
+    if (kFirstHashedQueue + (state & SteeringChoice::kChoiceMask) != queue_index ||
+        (state & ~SteeringChoice::kChoiceMask) == group.left_state) {
+      continue;
+    }
+    if (std::exchange(found_group, &group) != nullptr) return nullptr;
+  }
+  return found_group;
+}
+
+void TakenFrameLog::AddTaken(size_t queue_index, Bytes frame, size_t frame_count) {
+  if (!value_) return;
+  frame_count_ = frame_count;
+  queue_index_ = queue_index;
+  group_ = FindGroup(queue_index, frame);
+}
+
+void TakenFrameLog::Flush() {
+  if (frame_count_ == 0) return;
+  uint64_t& taken_count = value_->taken_counts[queue_index_];
+  StoreCount(taken_count,
+             taken_count + std::min<uint64_t>(frame_count_, CountPendingFrames(queue_index_)));
+  if (group_ != nullptr) AddLeftFrames(*group_, frame_count_);
+  frame_count_ = 0;
+}
+
+void TakenFrameLog::Settle(const SentFrameCounts& counts) {
+  if (!value_) return;
+  for (size_t index = 0; index < kTapQueueCount; ++index) {
+    uint64_t& taken_count = value_->taken_counts[index];
+    StoreCount(taken_count, std::max(taken_count, counts.entered_counts[index]));
+  }
+  const uint64_t entered_count = counts.GetEnteredCount();
+  if (entered_count == settled_count_) return;
+  // A state covers only frames of `counts` if no other had begun when it was read.
+  const auto settle_choice = [&](SteeringChoice& choice) {
+    const uint32_t state = LoadEnteredState(choice);
+    if (state == choice.left_state) return true;
+    if (LoadCount(value_->begun_count) != entered_count) return false;
+    StoreCount(choice.left_state, state);
+    return true;
+  };
+  const auto settle_groups = [&](PerClass<SteeringChoice>& groups) {
+    return std::ranges::all_of(groups, settle_choice);
+  };
+  if (std::ranges::all_of(value_->groups, settle_groups) &&
+      std::ranges::all_of(value_->flow_slots, settle_choice)) {
+    settled_count_ = entered_count;
+  }
+}
+
+uint64_t TakenFrameLog::CountPendingFrames(size_t queue_index) const {
+  if (!value_) return 0;
+  return LoadCount(value_->sent.entered_counts[queue_index]) - value_->taken_counts[queue_index];
+}
+
+bool TakenFrameLog::HasPendingFrames() const {
+  for (size_t index = 0; index < kTapQueueCount; ++index) {
+    if (CountPendingFrames(index) > 0) return true;
+  }
+  return false;
+}
+
+}  // namespace suvi

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+
+#include "core/wire/byte_io.h"
+#include "daemon/io/tap_programs.h"
+
+namespace suvi {
+
+// The ToR's part of a frame counter; see tap_steering.h. No frame may count twice, so the switch
+// must have committed what it counts here.
+class TakenFrameLog {
+ public:
+  // Does nothing if `counter` is not open. Throws std::system_error.
+  explicit TakenFrameLog(const FileDescriptor& counter);
+
+  // Both are for frames of the device's queue `queue_index`. The first is for a read, and the
+  // second for frames of one flow that leave the port. These count at the next call of Flush.
+  void AddRead(size_t queue_index, Bytes frame, size_t frame_count);
+  void AddTaken(size_t queue_index, Bytes frame, size_t frame_count = 1);
+  void Flush();
+  // Call it if all frames of `counts` have been taken or lost.
+  void Settle(const SentFrameCounts& counts);
+  // As ReadFrameCounter, without a system call.
+  [[nodiscard]] std::optional<SentFrameCounts> ReadSentCounts() const {
+    return value_ ? std::optional(value_->sent) : std::nullopt;
+  }
+  // The frames that have entered a queue, and are not known to be taken or lost.
+  [[nodiscard]] uint64_t CountPendingFrames(size_t queue_index) const;
+  [[nodiscard]] bool HasPendingFrames() const;
+
+  // See FrameCounterValue. Null without a counter.
+  [[nodiscard]] uint64_t* steering_hash() const {
+    return value_ ? &value_->steering_hash : nullptr;
+  }
+
+ private:
+  // Returns null unless exactly one class's group can have the frame.
+  [[nodiscard]] SteeringChoice* FindGroup(size_t queue_index, Bytes frame) const;
+
+  std::shared_ptr<FrameCounterValue> value_;
+  // What Flush has yet to count.
+  size_t frame_count_ = 0;
+  size_t queue_index_ = 0;
+  SteeringChoice* group_ = nullptr;
+  // The begun_count at the last Settle that covered all choices.
+  uint64_t settled_count_ = 0;
+};
+
+}  // namespace suvi

@@ -1,0 +1,190 @@
+// Runs the steering program in the kernel, on frames of the test's own queues.
+#include "daemon/io/tap_steering.h"
+
+#include <bpf/bpf.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+
+#include "base/random.h"
+#include "daemon/io/taken_frame_log.h"
+#include "offload_test_support.h"
+
+namespace suvi {
+namespace {
+
+constexpr Ipv4Address kHostAddress = 0xc6120002;
+constexpr uint8_t kBulkService = 8 << 2;
+constexpr uint8_t kTrainingService = 34 << 2;
+constexpr PerClass<uint8_t> kServices = {46 << 2, kTrainingService, 0, kBulkService};
+
+Frame BuildUdpFrame(Ipv4Address destination, TestSegment segment) {
+  segment.protocol = IPPROTO_UDP;
+  segment.payload_size = 0;
+  Frame frame = BuildFrame(segment);
+  StoreInteger<uint32_t>(&frame[kEthernetHeaderSize + 16], destination);
+  SetIpv4Size(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
+  return frame;
+}
+
+class TapSteeringTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    try {
+      counter_ = CreateFrameCounter();
+    } catch (const std::system_error&) {
+      GTEST_SKIP() << "eBPF needs CAP_BPF";
+    }
+    log_ = TakenFrameLog(counter_);
+    LoadProgram({});
+  }
+
+  void LoadProgram(const ClassPlan& classes) {
+    program_ = LoadSteeringProgram(counter_, kHostAddress, classes);
+  }
+
+  size_t SelectQueue(Frame frame) {
+    // The kernel removes one Ethernet header.
+    frame.insert(frame.begin(), kEthernetHeaderSize, 0);
+    bpf_test_run_opts options{.sz = sizeof options,
+                              .data_in = frame.data(),
+                              .data_size_in = static_cast<uint32_t>(frame.size())};
+    EXPECT_EQ(bpf_prog_test_run_opts(program_.get(), &options), 0);
+    return options.retval;
+  }
+
+  void TakeFrame(size_t queue_index, const Frame& frame) {
+    log_.AddRead(queue_index, frame, 1);
+    log_.AddTaken(queue_index, frame);
+    log_.Flush();
+  }
+
+  template <typename Value>
+  std::vector<ValueRange<Value>> DrawRanges(Value first, size_t count) {
+    std::vector<ValueRange<Value>> ranges;
+    for (; count > 0; --count) {
+      first += 1 + random_.DrawBelow(6);
+      ranges.push_back({first, static_cast<Value>(first + random_.DrawBelow(3))});
+      first = ranges.back().last;
+    }
+    return ranges;
+  }
+
+  FileDescriptor counter_;
+  FileDescriptor program_;
+  TakenFrameLog log_{FileDescriptor()};
+  Random random_{1};
+};
+
+TEST_F(TapSteeringTest, TcpQueueIsThatOfTheClassPlan) {
+  for (int plan_index = 0; plan_index < 20; ++plan_index) {
+    ClassPlan classes;
+    for (TrafficClass& value : classes.dscp_classes) value = random_.DrawBelow(kTrafficClassCount);
+    const bool is_largest = plan_index == 0;
+    classes.rules.resize(is_largest ? ClassPlan::kMaxRuleCount : random_.DrawBelow(4));
+    const size_t range_count = ClassPlan::kMaxRangeCount / ClassPlan::kMaxRuleCount / 2;
+    for (ClassRule& rule : classes.rules) {
+      rule = {static_cast<TrafficClass>(random_.DrawBelow(kTrafficClassCount)),
+              std::array<uint8_t, 3>{0, IPPROTO_TCP, IPPROTO_UDP}[random_.DrawBelow(3)],
+              DrawRanges(kHostAddress - 3, is_largest ? range_count : random_.DrawBelow(3)),
+              DrawRanges<uint16_t>(75, is_largest ? range_count : random_.DrawBelow(3))};
+    }
+    LoadProgram(classes);
+    for (int count = 0; count < 200; ++count) {
+      Frame frame = BuildFrame({.port = static_cast<uint16_t>(75 + random_.DrawBelow(16)),
+                                .payload_size = 0,
+                                .type_of_service = static_cast<uint8_t>(random_.DrawBelow(256))});
+      StoreInteger<uint32_t>(&frame[kEthernetHeaderSize + 16],
+                             kHostAddress + random_.DrawBelow(12));
+      SetIpv4Size(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
+      const size_t queue_index = SelectQueue(frame);
+      ASSERT_EQ(queue_index, kTcpQueue + GetQueueOffset(classes.ClassifyFrame(frame)));
+      TakeFrame(queue_index, frame);
+    }
+  }
+  EXPECT_FALSE(log_.HasPendingFrames());
+}
+
+TEST_F(TapSteeringTest, NoClassSharesAQueueWithTheBacklogsOfAnother) {
+  std::map<size_t, uint8_t> queue_services;
+  uint16_t port = 0;
+  for (const uint8_t service : {kBulkService, uint8_t{0}, kTrainingService, kServices[0]}) {
+    for (Ipv4Address destination = 1; destination <= 20; ++destination) {
+      const size_t queue_index =
+          SelectQueue(BuildUdpFrame(destination, {.port = ++port, .type_of_service = service}));
+      EXPECT_EQ(queue_services.try_emplace(queue_index, service).first->second, service);
+    }
+  }
+  EXPECT_EQ(queue_services.size(), kTapQueueCount - kFirstHashedQueue);
+}
+
+TEST_F(TapSteeringTest, FlowChangesItsQueueOnceItsLostFramesAreSettled) {
+  const size_t bulk_queue = SelectQueue(BuildFrame({.type_of_service = kBulkService}));
+  const SentFrameCounts outdated_counts = ReadFrameCounter(counter_).value();
+  const Frame frame = BuildFrame({.type_of_service = kTrainingService});
+  EXPECT_EQ(SelectQueue(frame), bulk_queue);
+  log_.Settle(outdated_counts);
+  EXPECT_EQ(SelectQueue(frame), bulk_queue);
+  log_.Settle(ReadFrameCounter(counter_).value());
+  EXPECT_EQ(SelectQueue(frame), kTcpQueue + GetQueueOffset(kTrainingClass));
+}
+
+// Each flow is a thread that can stop within a datagram. The queues are read in any order.
+TEST_F(TapSteeringTest, FlowsThatChangeTheirClassesAndSendFragmentsStayInOrder) {
+  LoadProgram({.rules = {{kTrainingClass, IPPROTO_UDP, {}, {{1, 2}}}}});
+  struct Flow {
+    uint32_t sent_count = 0;
+    uint32_t read_count = 0;
+    uint8_t service = 0;
+    std::deque<Frame> unsent_frames;
+  };
+  struct QueuedFrame {
+    Frame frame;
+    Flow* flow;
+    uint32_t position;
+  };
+  std::array<Flow, 8> flows;
+  std::array<std::deque<QueuedFrame>, kTapQueueCount> queues;
+  // What the ToR has read and not yet passed on.
+  std::deque<std::pair<size_t, Frame>> read_frames;
+  size_t change_count = 0;
+  std::array<size_t, flows.size()> last_queues{};
+  for (uint16_t step = 0; step < 60'000; ++step) {
+    const size_t index = random_.DrawBelow(flows.size());
+    Flow& flow = flows[index];
+    if (flow.unsent_frames.empty()) {
+      if (random_.DrawBelow(3) == 0) flow.service = kServices[random_.DrawBelow(kServices.size())];
+      const int frame_count = random_.DrawBelow(4) == 0 ? 3 : 1;
+      for (int offset = 0; offset < frame_count; ++offset) {
+        const int flag = offset + 1 < frame_count ? 0x2000 : 0;
+        flow.unsent_frames.push_back(
+            BuildUdpFrame(1 + index % 2, {.port = static_cast<uint16_t>(offset == 0 ? index : step),
+                                          .id = step,
+                                          .type_of_service = flow.service,
+                                          .fragment_field = static_cast<uint16_t>(flag + offset)}));
+      }
+    }
+    const size_t selected_index = SelectQueue(flow.unsent_frames.front());
+    change_count += std::exchange(last_queues[index], selected_index) != selected_index ? 1 : 0;
+    queues.at(selected_index).push_back({flow.unsent_frames.front(), &flow, flow.sent_count++});
+    flow.unsent_frames.pop_front();
+    for (int count = 0; count < 8; ++count) {
+      const size_t queue_index = random_.DrawBelow(kTapQueueCount);
+      if (queues[queue_index].empty()) continue;
+      const QueuedFrame& next = queues[queue_index].front();
+      ASSERT_EQ(next.position, next.flow->read_count++) << step;
+      log_.AddRead(queue_index, next.frame, 1);
+      read_frames.emplace_back(queue_index, next.frame);
+      queues[queue_index].pop_front();
+    }
+    for (; !read_frames.empty() && random_.DrawBelow(4) != 0; read_frames.pop_front()) {
+      log_.AddTaken(read_frames.front().first, read_frames.front().second);
+      log_.Flush();
+    }
+  }
+  EXPECT_GT(change_count, 1000);
+}
+
+}  // namespace
+}  // namespace suvi
