@@ -41,7 +41,7 @@ def type_command(qemu, command):
 @pytest.mark.skipif(not shutil.which("qemu-system-x86_64"), reason="needs QEMU")
 @pytest.mark.parametrize("kill_count", [0, 12])
 def test_guest_fetches_a_file_from_another_pod(fabric, kill_count):
-    """Its ToR is killed in each round trip but the last."""
+    """Its ToR is killed in each round trip but the last. Without kills, it uses DHCP."""
     guest = fabric.query("status")["hosts"][0]
     server = fabric.connect_host(7)
     with subprocess.Popen(
@@ -51,8 +51,9 @@ def test_guest_fetches_a_file_from_another_pod(fabric, kill_count):
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as qemu:
         try:
             wait_for_output(qemu, PROMPT, CONTROL_B)
-            for command in (f"set net0/ip {guest['ip']}", "set net0/netmask 255.255.255.0",
-                            f"set net0/gateway {guest['gateway_ip']}", "ifopen"):
+            for command in ("dhcp",) if kill_count == 0 else (
+                    f"set net0/ip {guest['ip']}", "set net0/netmask 255.255.255.0",
+                    f"set net0/gateway {guest['gateway_ip']}", "ifopen"):
                 type_command(qemu, command)
                 wait_for_output(qemu, PROMPT)
             type_command(qemu, f"imgfetch tftp://{server.ip}/hello")

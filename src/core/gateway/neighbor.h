@@ -36,7 +36,14 @@ class Neighbor {
   void Confirm(const MacAddress& mac, TimePoint now) {
     mac_ = mac;
     is_resolved_ = true;
+    answer_deadline_ = kNever;
     next_request_time_ = now + kRequestInterval;
+  }
+
+  // Whether a station other than `mac` has the host's address, and has yet to leave a request
+  // unanswered.
+  [[nodiscard]] bool IsOtherStation(const MacAddress& mac, TimePoint now) const {
+    return mac_ != kBroadcastMac && mac_ != mac && now < answer_deadline_;
   }
 
   void DivideResolutionTimeout(int divisor) { resolution_timeout_ /= divisor; }
@@ -45,6 +52,7 @@ class Neighbor {
   bool PollRequest(TimePoint now) {
     if (now < next_request_time_) return false;
     if (!resolution_deadline_) resolution_deadline_ = now + resolution_timeout_;
+    answer_deadline_ = std::min(answer_deadline_, now + kRequestInterval);
     next_request_time_ = now + kRequestInterval;
     return true;
   }
@@ -53,6 +61,7 @@ class Neighbor {
   void HandleStall(Duration duration) {
     next_request_time_ += duration;
     if (resolution_deadline_) *resolution_deadline_ += duration;
+    if (answer_deadline_ != kNever) answer_deadline_ += duration;
   }
 
   // Call after PollRequest. Returns the time from which packets may be sent to mac().
@@ -66,6 +75,8 @@ class Neighbor {
   bool is_resolved_ = false;
   TimePoint next_request_time_ = TimePoint::min();
   std::optional<TimePoint> resolution_deadline_;
+  // Of the first request since Confirm.
+  TimePoint answer_deadline_ = kNever;
 };
 
 }  // namespace suvi

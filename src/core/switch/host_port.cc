@@ -2,6 +2,7 @@
 
 #include <netinet/ip.h>
 
+#include "core/gateway/dhcp.h"
 #include "core/switch/segment_batching.h"
 #include "core/wire/flow_hash.h"
 
@@ -160,6 +161,26 @@ void HostPort::HandleArp(Bytes arp) {
                    [&](uint8_t* output) { return gateway_.WriteArpReply(arp, output); });
 }
 
+void HostPort::HandleDhcpPacket(Ipv4Packet packet) {
+  const std::optional<DhcpRequest> request = DhcpRequest::Parse(packet);
+  if (!request) return Refuse(RefusalReason::kMalformed);
+  if (!request->is_supported) return Refuse(RefusalReason::kUnsupportedType);
+  const DhcpServer server(context_.config.addresses, {context_.config.id, index_},
+                          context_.limits.host_mtu);
+  const DhcpType reply_type = server.ChooseReply(*request);
+  if (reply_type == DhcpType::kNone || is_input_stale_) return;
+  // Behind a bridge, the port's one address stays with its station while that answers ARP.
+  if (neighbor_.IsOtherStation(request->client_mac, context_.now)) {
+    RequestNeighborIfDue();
+    return Refuse(RefusalReason::kInvalidSource);
+  }
+  if (reply_type == DhcpType::kAck) ConfirmNeighbor(request->client_mac);
+  SendGatewayFrame(
+      DhcpServer::IsReplyBroadcast(*request, reply_type) ? kBroadcastMac : request->client_mac,
+      kIpv4EtherType,
+      [&](uint8_t* output) { return server.WriteReply(*request, reply_type, output); });
+}
+
 void HostPort::ConfirmNeighbor(Bytes mac) {
   if (IsMulticast(mac) || is_input_stale_) return;
   MacAddress address;
@@ -209,6 +230,10 @@ inline void HostPort::PermitReplies(const Packet& packet) {
 void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   SwitchCounters& counters = context_.counters;
   const AddressPlan& addresses = context_.config.addresses;
+  if ((packet.destination() == INADDR_BROADCAST || packet.destination() == gateway_.address()) &&
+      IsDhcpPacket(packet)) {
+    return HandleDhcpPacket(packet);
+  }
   if (packet.source() == gateway_.host_address()) {
     ConfirmNeighbor(source_mac);
   } else if (!AcceptSource(packet.source())) {

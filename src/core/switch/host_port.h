@@ -67,6 +67,7 @@ class HostPort {
     transaction_.Count(context_.counters.host_ports[index_].refused);
   }
   void HandleArp(Bytes arp);
+  void HandleDhcpPacket(Ipv4Packet packet);
   void HandleIpPacket(Ipv4Packet packet, Bytes source_mac);
   // For a `source` other than the host's own address. It may use up the permit of a stored frame.
   bool AcceptSource(Ipv4Address source);

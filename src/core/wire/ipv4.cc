@@ -73,23 +73,27 @@ std::optional<Ipv4Packet> Ipv4Packet::Parse(Bytes bytes) {
   return Ipv4Packet(bytes.first(size));
 }
 
+size_t WriteIpv4Header(Ipv4Address source, Ipv4Address destination, uint8_t protocol,
+                       size_t payload_size, uint8_t* output) {
+  ByteWriter writer(output);
+  writer.Write<uint16_t>(0x4500);  // Version 4, no options.
+  writer.Write<uint16_t>(kMinIpv4HeaderSize + payload_size);
+  writer.Write<uint32_t>(IP_DF);
+  writer.Write<uint8_t>(IPDEFTTL);
+  writer.Write<uint8_t>(protocol);
+  writer.Write<uint16_t>(0);
+  writer.Write<uint32_t>(source);
+  writer.Write<uint32_t>(destination);
+  StoreInteger<uint16_t>(output + kChecksumOffset, ComputeChecksum({output, kMinIpv4HeaderSize}));
+  return kMinIpv4HeaderSize + payload_size;
+}
+
 size_t FinishIcmpPacket(Ipv4Address source, Ipv4Address destination, size_t icmp_size,
                         uint8_t* output) {
   uint8_t* message = output + kMinIpv4HeaderSize;
   StoreInteger<uint16_t>(message + 2, 0);
   StoreInteger<uint16_t>(message + 2, ComputeChecksum({message, icmp_size}));
-
-  ByteWriter writer(output);
-  writer.Write<uint16_t>(0x4500);  // Version 4, no options.
-  writer.Write<uint16_t>(kMinIpv4HeaderSize + icmp_size);
-  writer.Write<uint32_t>(IP_DF);
-  writer.Write<uint8_t>(IPDEFTTL);
-  writer.Write<uint8_t>(IPPROTO_ICMP);
-  writer.Write<uint16_t>(0);
-  writer.Write<uint32_t>(source);
-  writer.Write<uint32_t>(destination);
-  StoreInteger<uint16_t>(output + kChecksumOffset, ComputeChecksum({output, kMinIpv4HeaderSize}));
-  return kMinIpv4HeaderSize + icmp_size;
+  return WriteIpv4Header(source, destination, IPPROTO_ICMP, icmp_size, output);
 }
 
 void DecrementTtl(uint8_t* header) {

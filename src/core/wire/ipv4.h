@@ -44,6 +44,9 @@ class Ipv4Packet {
   Bytes bytes_;
 };
 
+// For a payload at `output + kMinIpv4HeaderSize`. Returns the size of the packet.
+size_t WriteIpv4Header(Ipv4Address source, Ipv4Address destination, uint8_t protocol,
+                       size_t payload_size, uint8_t* output);
 // Adds the checksum and the IPv4 header to the ICMP message at `output + kMinIpv4HeaderSize`.
 // Returns the size of the packet.
 size_t FinishIcmpPacket(Ipv4Address source, Ipv4Address destination, size_t icmp_size,

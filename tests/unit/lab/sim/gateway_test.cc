@@ -447,5 +447,143 @@ TEST_F(GatewayTest, RefusesAndCountsOtherFrames) {
   EXPECT_EQ(counters_.accepted.Get(), 0);
 }
 
+// Offsets in a frame with a DHCP message.
+constexpr size_t kUdpOffset = 34;
+constexpr size_t kDhcpOffset = 42;
+constexpr size_t kDhcpOptionsOffset = kDhcpOffset + 240;
+constexpr uint8_t kDiscover = 1;
+constexpr uint8_t kOffer = 2;
+constexpr uint8_t kRequest = 3;
+constexpr uint8_t kAck = 5;
+constexpr uint8_t kNak = 6;
+constexpr uint8_t kInform = 8;
+
+// A client with `source` has that address already.
+Frame BuildDhcp(uint8_t type, const Frame& options = {}, const MacAddress& mac = kHostMac,
+                Ipv4Address source = 0, Ipv4Address destination = INADDR_BROADCAST) {
+  Frame frame = BuildFrame(kIpv4EtherType, kDhcpOptionsOffset - kEthernetHeaderSize);
+  frame.insert(frame.end(), {53, 1, type});
+  frame.insert(frame.end(), options.begin(), options.end());
+  ByteWriter writer(&frame[kUdpOffset]);
+  writer.Write<uint32_t>(68 << 16 | 67);
+  writer.Write<uint32_t>((frame.size() - kUdpOffset) << 16);
+  writer.Write<uint64_t>(0x01010600'12345678);
+  writer.Write<uint64_t>(source);
+  std::ranges::copy(mac, &frame[kDhcpOffset + 28]);
+  StoreInteger<uint32_t>(&frame[kDhcpOptionsOffset - 4], 0x63825363);
+  WriteIpv4Header(source, destination, IPPROTO_UDP, frame.size() - kUdpOffset,
+                  &frame[kEthernetHeaderSize]);
+  return frame;
+}
+
+std::map<uint8_t, Frame> ParseDhcpOptions(const Frame& frame) {
+  std::map<uint8_t, Frame> options;
+  for (size_t offset = kDhcpOptionsOffset; frame.at(offset) != 255;
+       offset += 2 + frame[offset + 1]) {
+    options[frame[offset]].assign(&frame[offset + 2], &frame[offset + 2 + frame[offset + 1]]);
+  }
+  return options;
+}
+
+class DhcpTest : public GatewayTest {
+ protected:
+  // Returns the type of the answer, which is then reply_, or zero.
+  uint8_t Exchange(const Frame& frame) {
+    Send(kNear, frame);
+    std::vector<Frame> frames = Receive(kNear);
+    std::erase_if(frames, IsArp);
+    if (frames.empty()) return 0;
+    EXPECT_EQ(frames.size(), 1);
+    reply_ = frames[0];
+    return ParseDhcpOptions(reply_).at(53).at(0);
+  }
+  [[nodiscard]] Ipv4Address GetReplyAddress(size_t offset) const {
+    return LoadInteger<uint32_t>(&reply_[offset]);
+  }
+
+  const Frame own_address_option_ = {50, 4, 198, 18, 0, 2};
+  Frame reply_;
+};
+
+TEST_F(DhcpTest, OffersThePortsAddressGatewayAndMtuWithoutExpiry) {
+  ASSERT_EQ(Exchange(BuildDhcp(kDiscover, {0, 61, 3, 7, 8, 9, 255, 50})), kOffer);
+  EXPECT_EQ(GetMac(reply_, 0), kHostMac);
+  EXPECT_EQ(GetReplyAddress(30), near_);
+  EXPECT_EQ(GetReplyAddress(kDhcpOffset + 4), 0x12345678);
+  EXPECT_EQ(GetReplyAddress(kDhcpOffset + 16), near_);
+  EXPECT_GE(reply_.size() - kDhcpOffset, 300);
+  EXPECT_EQ(ParseDhcpOptions(reply_), (std::map<uint8_t, Frame>{{1, {255, 255, 255, 0}},
+                                                                {3, {198, 18, 0, 1}},
+                                                                {26, {1500 / 256, 1500 % 256}},
+                                                                {51, {255, 255, 255, 255}},
+                                                                {53, {kOffer}},
+                                                                {54, {198, 18, 0, 1}},
+                                                                {61, {7, 8, 9}}}));
+  Frame broadcast_request = BuildDhcp(kRequest, own_address_option_);
+  broadcast_request[kDhcpOffset + 10] = 0x80;
+  ASSERT_EQ(Exchange(broadcast_request), kAck);
+  EXPECT_EQ(GetMac(reply_, 0), kEveryHostMac);
+  EXPECT_EQ(GetReplyAddress(30), INADDR_BROADCAST);
+  EXPECT_EQ(counters_.accepted.Get() + counters_.host_ports[0].refused.Get(), 0);
+}
+
+TEST_F(DhcpTest, ConfirmsOnlyThePortsAddress) {
+  EXPECT_EQ(Exchange(BuildDhcp(kRequest, {50, 4, 198, 18, 2, 2})), kNak);
+  EXPECT_EQ(GetMac(reply_, 0), kEveryHostMac);
+  EXPECT_EQ(GetReplyAddress(kDhcpOffset + 16), 0);
+  EXPECT_EQ(Exchange(BuildDhcp(kRequest, {}, kHostMac, far_)), kNak);
+  EXPECT_EQ(Exchange(BuildDhcp(kRequest, {54, 4, 192, 0, 2, 1, 50, 4, 192, 0, 2, 2})), 0);
+  EXPECT_EQ(Exchange(BuildDhcp(kRequest, {}, kHostMac, near_, gateway_)), kAck);
+  EXPECT_EQ(Exchange(BuildDhcp(kInform, {}, kHostMac, near_)), kAck);
+  EXPECT_FALSE(ParseDhcpOptions(reply_).contains(51));
+  Frame overloaded = BuildDhcp(kRequest, {52, 1, 1});
+  std::ranges::copy(own_address_option_, &overloaded[kDhcpOffset + 108]);
+  EXPECT_EQ(Exchange(overloaded), kAck);
+}
+
+TEST_F(DhcpTest, SecondStationGetsTheAddressOnlyWhenTheFirstIgnoresArp) {
+  ASSERT_EQ(Exchange(BuildDhcp(kRequest, own_address_option_)), kAck);
+  for (const bool is_first_present : {true, true, false}) {
+    Receive(kNear, 4s);
+    Send(kNear, BuildDhcp(kDiscover, {}, kOtherMac));
+    ASSERT_THAT(Receive(kNear), testing::ElementsAre(testing::Truly(IsArp)));
+    if (is_first_present) Send(kNear, BuildArp(2, near_, gateway_));
+  }
+  EXPECT_EQ(counters_.refused[RefusalReason::kInvalidSource].Get(), 3);
+  Receive(kNear, 4s);
+  EXPECT_EQ(Exchange(BuildDhcp(kDiscover, {}, kOtherMac)), kOffer);
+  EXPECT_EQ(Exchange(BuildDhcp(kRequest, own_address_option_, kOtherMac)), kAck);
+  EXPECT_EQ(Exchange(BuildDhcp(kRequest, own_address_option_)), 0);
+}
+
+TEST_F(DhcpTest, CountsEachBadMessageWithAReason) {
+  const auto set_byte = [](size_t offset, uint8_t value) {
+    Frame frame = BuildDhcp(kDiscover);
+    frame[offset] = value;
+    return frame;
+  };
+  // Two options exceed the message, and one is short. Then the UDP length and checksum are wrong.
+  const std::vector<Frame> malformed = {BuildDhcp(kDiscover, {12}),
+                                        BuildDhcp(kDiscover, {12, 2, 0}),
+                                        BuildDhcp(kDiscover, {50, 3, 0, 0, 0}),
+                                        set_byte(kUdpOffset + 4, 9),
+                                        set_byte(kUdpOffset + 5, 20),
+                                        set_byte(kUdpOffset + 7, 1)};
+  // A reply, a message from a relay, one of BOOTP, and one from a multicast address.
+  const std::vector<Frame> unsupported = {BuildDhcp(kOffer), set_byte(kDhcpOffset + 24, 10),
+                                          set_byte(kDhcpOptionsOffset - 1, 0),
+                                          set_byte(kDhcpOffset + 28, 1)};
+  for (const Frame& frame : malformed) EXPECT_EQ(Exchange(frame), 0);
+  for (const Frame& frame : unsupported) EXPECT_EQ(Exchange(frame), 0);
+  EXPECT_EQ(counters_.refused[RefusalReason::kMalformed].Get(), malformed.size());
+  EXPECT_EQ(counters_.refused[RefusalReason::kUnsupportedType].Get(), unsupported.size());
+}
+
+TEST_F(DhcpTest, ForwardsAMessageForAServerOnAnotherHost) {
+  Send(kFar, BuildArp(1, far_, far_));
+  EXPECT_EQ(Exchange(BuildDhcp(kRequest, {}, kHostMac, near_, far_)), 0);
+  EXPECT_EQ(Receive(kFar).size(), 1);
+}
+
 }  // namespace
 }  // namespace suvi
