@@ -30,7 +30,7 @@ foreach(module
     daemon
     management/csv management/topology management/client management/launch
     lab/workload lab/check lab/sim lab/campaign lab/run lab/report
-    cli)
+    cli cni)
   add_subdirectory(src/${module})
 endforeach()
 add_subdirectory(bench)

@@ -2,6 +2,8 @@ include(GNUInstallDirs)
 
 # suvi finds suvi-switch in its own directory.
 install(TARGETS suvi suvi-switch)
+# The directory in which Debian's container runtimes look for plugins.
+install(TARGETS suvi-cni DESTINATION lib/cni)
 install(FILES README.md CHANGELOG.md TYPE DOC OPTIONAL)
 install(DIRECTORY docs examples journal TYPE DOC PATTERN __pycache__ EXCLUDE
   REGEX "\\.(py|sh)$" PERMISSIONS

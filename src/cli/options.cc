@@ -1,28 +1,10 @@
 #include "cli/options.h"
 
-#include <unistd.h>
-
-#include <cstdlib>
-
 #include "core/config/settings_table.h"
+#include "management/launch/run_directory.h"
 #include "management/topology/topology_file.h"
 
 namespace suvi {
-namespace {
-
-std::filesystem::path GetEnvironmentPath(const char* name) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? value : "";
-}
-
-std::filesystem::path GetDefaultRunDirectory() {
-  if (auto directory = GetEnvironmentPath("SUVI_RUN_DIR"); !directory.empty()) return directory;
-  // Not $XDG_RUNTIME_DIR: it differs between login, cron and sudo, and is removed at logout, while
-  // the switches keep running.
-  return fmt::format("/tmp/suvi-{}", geteuid());
-}
-
-}  // namespace
 
 void AddRunDirectoryOption(CLI::App& app, std::filesystem::path& directory) {
   directory = GetDefaultRunDirectory();
