@@ -232,7 +232,8 @@ class ScriptedRun {
                              std::string_view id = {}) {
     const auto count = static_cast<uint32_t>(flow.GetPacketCount());
     const Duration start = now() - kStartTime;
-    records.senders.push_back({start, start, start, start + kPeriod, count, FlowState::kCompleted});
+    records.senders.push_back(
+        {start, start, start, start + kPeriod, start + kPeriod, count, FlowState::kCompleted});
     records.receivers.push_back({.received_packets = count});
     records.hosts[flow.source].sent_packets += count;
     records.hosts[flow.destination].received_packets += count;
