@@ -17,7 +17,8 @@ A host now has `sources` beside its routed `prefixes`, so three files can permit
 | **`apply` permits both, moves the routes, and marks the move as ended. The ToR revokes** | Chosen |
 
 The ToR notes the offset at which each port's input ends, and accepts the old source below it. That replaces the lease, both waits, the refusal for a dead ToR and the count of its stored frames.
-A TAP port serves flows in turn, so its offset is taken when it is first empty. Until then its host keeps the address. The earlier bound of twice `hold_timeout` held only while frames expired in the port.
+A TAP port serves flows in turn, so its offset was first taken when it was empty, and a host whose port never was kept the address. The port now reads as many frames as each queue had pending, notes its store's serial, and takes the offset
+when no older frame is left. A stream port with class connections counts down each one's bytes in the same way.
 
 The [permits for replies](bugs/prefix-moves-between-machines.md) stay. A machine that has not applied the file has no other way to learn that its host is the new owner.
 

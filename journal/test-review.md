@@ -190,7 +190,7 @@ No test bounds the heartbeat thread's CPU time, which replaces the limit of 64 k
 
 - `failover` no longer covers a switch that waits for a core, and is later for one that hangs in a busy loop on an overloaded core. If the only other path is longer, the longest delivery gap is 35 P, against 6 P without heartbeats.
   A switch that runs once in 30 P keeps its traffic: the gap is 48 P, and flows of 1.5 s take 3.3 s (simulated).
-- A TAP host whose port never becomes empty keeps a moved or revoked source address. The bound was twice `hold_timeout`.
+- A TAP host whose port never becomes empty kept a moved or revoked source address. The bound was twice `hold_timeout`. [Since fixed](prefix-moves.md#sources).
 - Commands no longer follow a run directory to another file system.
 
 Two system tests are weaker under the sanitizers only, as another model's reading confirmed. `test_sessions_outlast_a_batch_longer_than_hold_timeout` has no bound on datagrams there: its tracer
