@@ -140,6 +140,7 @@ SwitchDriver::WakeUp SwitchDriver::WaitForBatch(TimePoint deadline) {
   poll_set_.Clear();
   links_.AddToPoll(poll_set_);
   control_.AddToPoll(poll_set_);
+  neighbors_.AddToPoll(poll_set_);
   holders_.AddToPoll(poll_set_);
   for (size_t port = 0; port < hosts_.size(); ++port) {
     hosts_[port].port->AddToPoll(poll_set_, core_.GetReadableClasses(port));
@@ -189,6 +190,7 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
         core_.HandleDatagram(port, datagram, arrival_time);
       },
       [this](TimePoint time) { heartbeat_.RecordProgress(time); });
+  neighbors_.HandleEvents(now, [this](PortIndex port) { core_.HandleNeighborExit(port); });
   core_.DeliverFrames();
   if (ReadHostPorts()) core_.scheduler().AllowNextBatch();
   TimePoint deadline = core_.FinishBatch();

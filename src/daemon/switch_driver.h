@@ -11,6 +11,7 @@
 #include "daemon/io/host_port_factory.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/io/link_sockets.h"
+#include "daemon/io/neighbor_watch.h"
 #include "daemon/io/port_storage.h"
 #include "daemon/port_reload.h"
 #include "daemon/recovery_clock.h"
@@ -95,6 +96,7 @@ class SwitchDriver final : private SwitchOutput {
   HolderClient holders_{".", config_.name, state_.process_commits()};
   std::vector<HostAttachment> hosts_;
   ControlServer control_;
+  NeighborWatch neighbors_{config_, state_.counters()};
   // Last, because its constructor increments start_count, which signals readiness.
   EmulatedSwitch core_;
 

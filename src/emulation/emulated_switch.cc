@@ -91,6 +91,8 @@ void EmulatedSwitch::HandleDatagram(PortIndex port, Bytes datagram, TimePoint ar
   }
 }
 
+void EmulatedSwitch::HandleNeighborExit(PortIndex port) { parts_->core.HandleNeighborExit(port); }
+
 void EmulatedSwitch::DeliverFrames() { parts_->core.DeliverFrames(); }
 
 void EmulatedSwitch::SetHostCoalescing(HostPortIndex port, bool is_coalescing) {

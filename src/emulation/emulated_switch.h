@@ -48,6 +48,8 @@ class EmulatedSwitch {
   // sending. The driver has checked that it came from the neighbor on `port`. Bytes 2 and 3 of
   // every datagram hold that port, big-endian.
   void HandleDatagram(PortIndex port, Bytes datagram, TimePoint arrival_time);
+  // After the datagrams: the neighbor's process has ended, so its link is avoided until it sends.
+  void HandleNeighborExit(PortIndex port);
 
   // Optional, after the datagrams: writes to the hosts what has arrived for them, so that the
   // hosts' own frames can reuse buffers that are still in the cache.

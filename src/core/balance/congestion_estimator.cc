@@ -13,6 +13,7 @@ constexpr float kMaxLightCorrection = 0.04F;
 // Shares oscillate if the horizon is shorter than this many round trips, queues included.
 constexpr float kMinHorizonRoundTrips = 2.5F;
 constexpr uint32_t kMaxRoundTripAgeIntervals = 2;
+constexpr float kQueuedRoundTripFactor = 1.3F;
 
 }  // namespace
 
@@ -97,6 +98,14 @@ std::optional<float> CongestionEstimator::RefineQueues(RackId rack, PortSet next
     if (congestion.utilizations[port] < kLightUtilization) max_correction = kMaxLightCorrection;
   }
   if (all.count == 0) return std::nullopt;
+  // The probes of different hops report a new load up to a period apart, and a hop whose probe is
+  // older would look idle. Behind a standing queue, only the round trips compare the hops.
+  if (!routes_.has_jitter() &&
+      all.total / all.count > kQueuedRoundTripFactor * horizons_per_ns_ *
+                                  static_cast<float>(context_.limits.max_round_trip.count())) {
+    max_correction = std::numeric_limits<float>::max();
+    for (const PortIndex port : next_hops) congestion.utilizations[port] = 1;
+  }
   const float shared_time = (all.total - queue_total) / all.count;
   congestion.shortest_queue = std::numeric_limits<float>::max();
   for (const PortIndex port : next_hops) {

@@ -38,6 +38,9 @@ struct Settings {
   // journal/send-groups.md.
   uint32_t send_groups = 1;
   Duration hold_timeout = std::chrono::seconds(5);
+  // A switch leaves a neighbor of its run directory as soon as that process exits. Turn it off to
+  // measure failover by probes and answers alone, as between machines and in the simulator.
+  bool watch_neighbors = true;
 
   std::optional<Duration> flowlet_gap;
   uint32_t flowlet_table_size = 32768;

@@ -96,6 +96,7 @@ std::vector<SettingDefinition> BuildDefinitions() {
       {"batch_interval", &Settings::batch_interval, AllowAuto(MakeDurationCodec(0s, 30s))},
       {"send_groups", &Settings::send_groups, Codec<uint32_t>{ParsePowerOfTwo<4>}},
       {"hold_timeout", &Settings::hold_timeout, MakeDurationCodec(1ms, 24h)},
+      {"watch_neighbors", &Settings::watch_neighbors, boolean},
       {"flowlet_gap", &Settings::flowlet_gap, interval},
       {"flowlet_table_size", &Settings::flowlet_table_size, MakeIntegerCodec(1, 1 << 24)},
       {"elephant_threshold", &Settings::elephant_threshold,

@@ -94,6 +94,8 @@ struct SwitchConfig {
   Duration round_trip{};
   // The same without the transfer times, which a probe does not wait for.
   Duration probe_round_trip{};
+  // The number of links on the longest of the shortest paths between racks.
+  int diameter = kMaxHopCount;
   // A hash of the key file, from which all session keys are derived.
   FabricKey key{};
   // Keys the nonces of sessions. A real driver fills it from the kernel for each start, and never

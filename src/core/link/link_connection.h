@@ -57,6 +57,8 @@ class LinkConnection {
   // Sends `count` copies of the hello, or as many as fit `budget` bytes, unless the handshake has
   // ended. Returns their size.
   size_t RepeatHello(size_t count, double budget);
+  // Only within a session.
+  void SendEmptyDatagram() { SendSizeMessage({}, 0); }
   // Enclose the calls that add records to `writer`. Only within a session.
   void BeginRecords(DatagramWriter& writer);
   void FinishRecords(DatagramWriter& writer);

@@ -249,7 +249,7 @@ bool LinkQueue::WriteData(double budget, Rate rate, DatagramWriter& writer) {
     if (backlog > 0) backlog_times_ns[index] = rate.GetExactTransferTime(backlog).count();
   });
   const double units_per_ns =
-      kDelayUnitsPerTarget / static_cast<double>(context_.limits.queue_target.count());
+      kDelayUnitsPerTarget / static_cast<double>(context_.limits.GetQueueTarget(port_).count());
   bool has_written_data = false;
   while (waiting_ != 0 && HasBudget(budget, writer)) {
     const ClassSet waiting = waiting_;

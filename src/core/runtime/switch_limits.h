@@ -15,15 +15,29 @@ struct SwitchLimits {
   // from them. Buffers, and the times after which packets are given up, do not change.
   void SetScales(const SwitchConfig& config, int probe_scale, int batch_scale);
 
+  [[nodiscard]] Duration GetQueueTarget(PortIndex port) const { return link_queue_targets[port]; }
+
   int period_scale = 1;
   Duration probe_period;
   Duration batch_interval;
   Duration dead_interval;
+  // Of the fabric's longest path. It sizes buffers and the waits before packets are held or given
+  // up, and controls no flow.
+  Duration max_round_trip;
+  // Of a path across the fabric whose links are like the fastest of this switch. It is the estimate
+  // for each rack until that has answered.
   Duration round_trip;
+  // The same for each of its links.
+  std::vector<Duration> link_round_trips;
+  // The unit of the queue delay that each link writes into its records: by default half of the
+  // above. All channels behind one queue therefore get one rate.
+  std::vector<Duration> link_queue_targets;
+  // The shortest of them.
   Duration queue_target;
   // A copy that has waited this long for one link is discarded.
   Duration queue_timeout;
-  Duration min_reorder_window;
+  // The setting reorder_window.
+  std::optional<Duration> min_reorder_window;
   // The longest that an egress ToR delays an acknowledgment to combine it with later ones.
   Duration ack_delay;
   // A channel without progress for this long moves its packets to the hold buffer: the first
@@ -55,7 +69,6 @@ struct SwitchLimits {
   // Bytes.
   size_t host_mtu;
   size_t max_record_size;
-  size_t initial_window = 0;
   // For each host port: its two buffers, and the RAM of the packets in both.
   size_t ingress_buffer_size = 0;
   size_t hold_buffer_size = 0;

@@ -30,6 +30,7 @@ class SwitchCore : private LinkListener {
   void DeliverFrames() {
     if (edge_) edge_->DeliverFrames();
   }
+  void HandleNeighborExit(PortIndex port) { links_[port].HandleNeighborExit(); }
   // While set, the operator wants no traffic through this switch.
   void SetTransitDrained(bool is_drained) { is_transit_drained_ = is_drained; }
   // Applies to the packets that the switch accepts from now on. Each flow stays in order.

@@ -96,7 +96,7 @@ class AdmissionLedger {
     const Duration interval = context_.now - decay_time_;
     if (interval < limits_.probe_period) return;
     decay_time_ = context_.now;
-    const Duration horizon = kServiceRoundTrips * (limits_.round_trip + limits_.dead_interval);
+    const Duration horizon = kServiceRoundTrips * (limits_.max_round_trip + limits_.dead_interval);
     const double factor = ToSeconds(horizon) / ToSeconds(horizon + interval);
     for (Port& port : ports_) port.service_count *= factor;
   }

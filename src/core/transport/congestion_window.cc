@@ -88,10 +88,18 @@ void CongestionWindow::ApplyDelayLaw(uint32_t count, double relative_delay, Dura
   // If all windows grow by 1%, the queue grows by 1% of the round trip, and `target` falls by
   // loop_gain percent. Dividing by it makes each round trip one step of Newton's method.
   // A path without a queue has no such loop, and a long one must not fill more slowly for it.
-  const Duration loop_delay =
-      relative_delay > 1 ? round_trip : std::min(round_trip, limits_.round_trip);
-  const double loop_gain = (kLinearSlope + 2 * kQuadraticSlope * steep_excess) *
-                           ToSeconds(loop_delay) / ToSeconds(limits_.queue_target);
+  double targets_per_loop =
+      ToSeconds(std::min(round_trip, limits_.round_trip)) / ToSeconds(limits_.queue_target);
+  if (relative_delay > 1) {
+    // The time in queues shows whether the bottleneck is a long link, which has a longer target.
+    const Duration nominal_round_trip = delay_.GetNominalRoundTrip();
+    const double target_scale =
+        std::clamp(ToSeconds(round_trip - nominal_round_trip) / relative_delay /
+                       ToSeconds(limits_.queue_target),
+                   1.0, ToSeconds(nominal_round_trip) / ToSeconds(limits_.round_trip));
+    targets_per_loop = ToSeconds(round_trip) / ToSeconds(limits_.queue_target) / target_scale;
+  }
+  const double loop_gain = (kLinearSlope + 2 * kQuadraticSlope * steep_excess) * targets_per_loop;
   const auto get_step = [&](double round_size) {
     return std::min(count * packet_size() / round_size, 1.0) / (1 + loop_gain);
   };

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/runtime/switch_limits.h"
+#include "core/transport/path_delay.h"
 
 namespace suvi {
 
@@ -22,18 +22,25 @@ struct SavedWindow {
 // (MaxNet; Poseidon, NSDI 2023), which is what the slowest flow of a training step needs.
 class CongestionWindow {
  public:
-  CongestionWindow(const SwitchLimits& limits, CongestionControl law)
-      : limits_(limits), law_(law), size_(static_cast<double>(limits.initial_window)) {}
+  CongestionWindow(const SwitchLimits& limits, const PathDelay& delay, CongestionControl law)
+      : limits_(limits), delay_(delay), law_(law), size_(GetInitialSize()) {}
+
+  [[nodiscard]] double GetInitialSize() const {
+    return std::max(limits_.host_rate.GetBytesIn(2 * delay_.GetNominalRoundTrip()),
+                    kRestartPackets * packet_size());
+  }
 
   // Both need an empty flight. A window of half the line rate or more is no sign of congestion, and
   // is not saved: the next burst then starts with the initial window, as after `expiry_time`.
   [[nodiscard]] SavedWindow Save(TimePoint now, Duration round_trip) const {
     if (2 * size_ >= limits_.host_rate.GetBytesIn(round_trip)) return {};
-    return {size_, pause_start_, pause_end_, std::max(now, pause_end_) + limits_.queue_timeout};
+    return {size_, pause_start_, pause_end_,
+            std::max(now, pause_end_) + kMaxQueueRoundTrips * delay_.GetBaseRoundTrip()};
   }
   void Restore(const SavedWindow& saved, TimePoint now) {
     if (now >= saved.expiry_time) return;
     size_ = saved.size;
+    is_initial_ = false;
     pause_start_ = saved.pause_start;
     pacing_time_ = pause_end_ = saved.pause_end;
   }
@@ -50,19 +57,22 @@ class CongestionWindow {
 
   void RecordSent(size_t byte_count, TimePoint now, Duration round_trip) {
     const auto bytes = static_cast<double>(byte_count);
+    // The first packet may have waited for the answer that gave the round trip.
+    if (std::exchange(is_initial_, false)) size_ = GetInitialSize();
     in_flight_ += bytes;
     dctcp_.peak_in_flight = std::max(dctcp_.peak_in_flight, in_flight_);
     if (size_ >= bytes) return;
     pause_start_ = std::max(now, pause_end_);
     pacing_time_ = pause_end_ =
         pause_start_ + std::min(FromSeconds(ToSeconds(round_trip) * bytes / size_),
-                                kMaxPausePeriods * limits_.probe_period);
+                                kMaxPauseRoundTrips * delay_.GetBaseRoundTrip());
   }
 
   // A backlog must not enter the fabric as one burst, so an outage takes away the part of the
   // window that was not in use (RFC 7661), and leaves `fraction` of the rest.
   void ShrinkToFlight(double fraction = 1) {
     size_ = std::min(size_, std::max(fraction * in_flight_, kRestartPackets * packet_size()));
+    is_initial_ = false;
   }
 
   void RecordLeftFabric(size_t byte_count) { in_flight_ -= static_cast<double>(byte_count); }
@@ -80,7 +90,9 @@ class CongestionWindow {
 
  private:
   // Only a packet can show that a long round trip is over, so pacing pauses for at most this long.
-  static constexpr int kMaxPausePeriods = 100;
+  static constexpr int kMaxPauseRoundTrips = 128;
+  // Several times the longest queue at which the law still gives a usable rate.
+  static constexpr int kMaxQueueRoundTrips = 32;
   static constexpr int kRestartPackets = 4;
 
   // One round trip of DCTCP's law (RFC 8257), and what it remembers of earlier ones.
@@ -100,7 +112,9 @@ class CongestionWindow {
   [[nodiscard]] double packet_size() const { return static_cast<double>(limits_.host_mtu); }
 
   const SwitchLimits& limits_;
+  const PathDelay& delay_;
   CongestionControl law_;
+  bool is_initial_ = true;
   double size_;
   double in_flight_ = 0;
   // The pause for the latest paced packet, and when the next packet may be sent.

@@ -9,8 +9,6 @@ namespace {
 constexpr uint32_t kChangesPerAck = 8;
 // Timestamps wrap, so one that seems to lag by more is newer.
 constexpr Duration kMaxLag = std::chrono::seconds(60);
-// With the reorder window that this gives, a loss is still repaired in about 10 periods.
-constexpr int kMaxQueueLagPeriods = 1;
 // Space in the delivery log is reserved for this many packets at a time.
 constexpr size_t kLogReserveCount = 64;
 // For each channel. Bounds the memory for a ToR that keeps starting without its state.
@@ -191,9 +189,8 @@ void Egress::MeasureLag(ActiveChannel& active, const DataHeader& header) {
   }
   const SwitchLimits& limits = context_.limits;
   const Duration queue_delay = limits.queue_target * header.queue_delay / kDelayUnitsPerTarget;
-  const Duration lag =
-      GetTimeBetween(header.timestamp, *newest_timestamp) -
-      std::max(queue_delay - kMaxQueueLagPeriods * limits.probe_period, Duration());
+  const Duration lag = GetTimeBetween(header.timestamp, *newest_timestamp) -
+                       std::max(queue_delay - limits.round_trip, Duration());
   active.max_lag = std::max(active.max_lag, lag);
 }
 

@@ -92,7 +92,8 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
              ack.egress_incarnation == path.answered_incarnation) {
     path.ForgetIncarnation(context_.now);
   }
-  if (ack.max_lag > Duration::zero()) path.reorder_window.RecordLag(ack.max_lag, context_.now);
+  if (ack.max_lag > Duration::zero())
+    path.reorder_window.RecordLag(ack.max_lag, path.delay, context_.now);
   // The channel of RequestAnswer is gone by the time of its refusal.
   if (ack.kind != AckKind::kReport) {
     GetChannel({source_rack, ack.host_port});

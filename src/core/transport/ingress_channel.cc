@@ -23,7 +23,7 @@ IngressChannel::IngressChannel(const Environment& environment, HostLocation dest
       identity_(identity),
       path_(path),
       destination_(destination),
-      window_(context_.limits, context_.config.settings.congestion_control),
+      window_(context_.limits, path.delay, context_.config.settings.congestion_control),
       loss_timer_(context_, path.delay, path.reorder_window),
       give_up_timer_(context_.limits, environment.stalls, context_.now),
       queue_(context_.limits.host_mtu, &environment.sender_pool) {
@@ -35,7 +35,7 @@ void IngressChannel::Enqueue(Packet* packet) {
     give_up_timer_.Reset(context_.now);
     window_.DeferPause();
     // The report ends a pause that remains, if the queue that caused it is gone.
-    if (window_.GetSendTime() > context_.now + context_.limits.round_trip) RequestAck();
+    if (window_.GetSendTime() > context_.now + path_.delay.GetNominalRoundTrip()) RequestAck();
   }
   packet->queue_time = context_.now;
   Account& account = accounts_[packet->source_port];
@@ -171,8 +171,9 @@ void IngressChannel::SendNewPacket() {
   context_.waits.ReportIngressWait(WaitKind::kIngress, *packet, arrival_time, context_.now);
   --accounts_[packet->source_port].queued_count;
   AddSentPacket(packet, identity_.next_sequence++);
-  CommitSequence(*context_.custody, *packet, identity_.target,
-                 context_.now - packet->queue_time > kEcnRoundTrips * context_.limits.round_trip);
+  CommitSequence(
+      *context_.custody, *packet, identity_.target,
+      context_.now - packet->queue_time > kEcnRoundTrips * path_.delay.GetNominalRoundTrip());
   Transmit(*packet);
   if (const Packet* next = queue_.PredictNextPacket()) {
     next->PrefetchHeaderAndTrailer();

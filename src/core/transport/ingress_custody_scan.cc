@@ -13,7 +13,7 @@ Duration GetScanInterval(const SwitchContext& context) {
   const Duration hold_timeout = context.config.settings.hold_timeout;
   return std::max({kMinPeriodCount * context.config.probe_period(),
                    std::min(hold_timeout / kScansPerHoldTimeout, kMaxInterval),
-                   std::min(2 * context.limits.round_trip, hold_timeout / 2)});
+                   std::min(2 * context.limits.max_round_trip, hold_timeout / 2)});
 }
 
 }  // namespace

@@ -25,8 +25,8 @@ void LossTimer::RecordArrival(TimePoint send_time) {
 // A failed retry shows that the earlier copy was lost and not late, so each halves the window. Else
 // a packet that several links lose in turn, as they learn of a size limit, waits for it each time.
 Duration LossTimer::GetReorderWindow() const {
-  return std::max(reorder_window_.GetSize(context_.now) / (1 << failed_retry_count_),
-                  context_.limits.min_reorder_window);
+  return std::max(reorder_window_.GetSize(delay_, context_.now) / (1 << failed_retry_count_),
+                  reorder_window_.GetMinSize(delay_));
 }
 
 void LossTimer::BeginLossDetection() {
@@ -65,7 +65,12 @@ Duration LossTimer::GetProbeTimeout() const {
   const Duration timeout =
       delay_.round_trip() + delay_.GetSpread() / 2 +
       (context_.overload.is_fabric_overloaded() ? limits.dead_interval : Duration());
-  return std::max(std::min(timeout, limits.queue_timeout), limits.probe_period);
+  return std::max(std::min(timeout, limits.queue_timeout), limits.round_trip);
+}
+
+// In a long outage, the route's return resets the backoff, and routes follow the probes.
+Duration LossTimer::GetMaxRequestInterval() const {
+  return kBackoffRange * std::max(GetProbeTimeout(), context_.limits.probe_period);
 }
 
 void LossTimer::RestartProbeTimer(TimePoint latest_time) {
@@ -77,7 +82,8 @@ void LossTimer::RestartProbeTimer(TimePoint latest_time) {
 
 void LossTimer::ResetBackoff() {
   wait_start_ = context_.now;
-  const auto wait = context_.limits.probe_period * context_.random.DrawFraction();
+  const auto wait = std::min(delay_.GetBaseRoundTrip(), context_.limits.probe_period) *
+                    context_.random.DrawFraction();
   probe_time_ = std::min(probe_time_, context_.now + std::chrono::duration_cast<Duration>(wait));
 }
 
@@ -85,16 +91,17 @@ void LossTimer::BackOffProbeTimer() {
   const Duration timeout = GetProbeTimeout();
   // A request takes as much CPU time as a packet, so an overloaded switch doubles the wait.
   const int divisor = context_.overload.is_fabric_overloaded() ? 1 : kBackoffDivisor;
-  const Duration interval = std::clamp(
-      (context_.now - wait_start_) / divisor,
-      std::max(timeout / kBackoffRange, context_.limits.probe_period), kBackoffRange * timeout);
+  const Duration min_interval = std::max(
+      timeout / kBackoffRange, std::min(context_.limits.round_trip, context_.limits.probe_period));
+  const Duration interval =
+      std::clamp((context_.now - wait_start_) / divisor, min_interval, GetMaxRequestInterval());
   const double jitter = context_.random.DrawFraction() / kJitterDivisor;
   probe_time_ = context_.now + std::chrono::duration_cast<Duration>(interval * (1 + jitter));
 }
 
 // The channel that asks may end without an answer, so the timer keeps its longest interval.
 void LossTimer::DeferRequest() {
-  probe_time_ = std::max(probe_time_, context_.now + kBackoffRange * GetProbeTimeout());
+  probe_time_ = std::max(probe_time_, context_.now + GetMaxRequestInterval());
 }
 
 }  // namespace suvi

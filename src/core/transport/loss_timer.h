@@ -52,7 +52,7 @@ class LossTimer {
 
   // Call when a copy is sent, or a report has new state.
   void RestartProbeTimer(TimePoint latest_time = kNever);
-  // Makes a request due within a probe period.
+  // Makes a request due within a round trip.
   void ResetBackoff();
   // Call when probe_time() has passed.
   void BackOffProbeTimer();
@@ -66,6 +66,7 @@ class LossTimer {
 
   [[nodiscard]] Duration GetReorderWindow() const;
   [[nodiscard]] Duration GetProbeTimeout() const;
+  [[nodiscard]] Duration GetMaxRequestInterval() const;
 
   SwitchContext& context_;
   const PathDelay& delay_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "core/runtime/path_timing.h"
 #include "core/runtime/switch_context.h"
 
@@ -30,6 +32,14 @@ class PathDelay {
 
   // Midway between the fastest path and the slowest.
   [[nodiscard]] Duration round_trip() const { return smoothed_; }
+  // Without the time in link queues. The unit of the path's timers.
+  [[nodiscard]] Duration GetBaseRoundTrip() const {
+    return std::max(unqueued_, limits_->round_trip);
+  }
+  // The same without what the topology does not explain, such as late switches.
+  [[nodiscard]] Duration GetNominalRoundTrip() const {
+    return std::min(GetBaseRoundTrip(), limits_->max_round_trip);
+  }
   // How long the average packet occupies a window, which therefore gives a rate of exactly its size
   // over this time (Little's law).
   [[nodiscard]] Duration mean_round_trip() const { return mean_; }
@@ -56,6 +66,15 @@ class PathDelay {
   // Limits `round_trip` to a few times the estimate.
   [[nodiscard]] Duration LimitSample(Duration round_trip) const {
     return std::min(round_trip, max_sample_);
+  }
+
+  // The rack's first answer precedes all data, and shows whether its path has long links.
+  void RecordAnswer(Duration round_trip) {
+    if (std::exchange(has_answer_, true)) return;
+    smoothed_ = unqueued_ = std::clamp(round_trip, limits_->round_trip, limits_->max_round_trip);
+    deviation_ = smoothed_ / 8;
+    mean_ = smoothed_ + limits_->batch_interval;
+    max_sample_ = ComputeMaxSample();
   }
 
   // A report's echoed timestamp samples the fastest path. The last two are as in the report.
@@ -106,6 +125,7 @@ class PathDelay {
   // a round trip, because each sample of that flight would otherwise raise it for the next.
   Duration max_sample_ = ComputeMaxSample();
   TimePoint max_sample_time_ = TimePoint::min();
+  bool has_answer_ = false;
 };
 
 }  // namespace suvi

@@ -52,6 +52,7 @@ void RackPath::RecordAnswer(Incarnation incarnation, TimePoint send_time,
   answered_incarnation = incarnation;
   if (send_time >= required_echo_time) is_silent = false;
   const Duration round_trip = context.now - send_time;
+  delay.RecordAnswer(round_trip);
   const Duration max_round_trip =
       std::max(kMaxLateRoundTripPeriods * context.limits.probe_period, delay.GetUsualRoundTrip());
   answer_deadline = send_time + 2 * std::min(delay.LimitSample(round_trip), max_round_trip) +

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/runtime/switch_limits.h"
+#include "core/transport/path_delay.h"
 
 namespace suvi {
 
@@ -26,24 +26,26 @@ class ReorderWindow {
 
   ReorderWindow(const SwitchLimits& limits, Common& common) : limits_(limits), common_(common) {}
 
-  [[nodiscard]] Duration GetSize(TimePoint now) const {
-    return limits_.min_reorder_window +
-           (std::max({end_time_, common_.end_time, now}) - now) / kDecayDivisor;
+  [[nodiscard]] Duration GetMinSize(const PathDelay& delay) const {
+    return limits_.min_reorder_window.value_or(delay.GetBaseRoundTrip() / 2);
+  }
+  [[nodiscard]] Duration GetSize(const PathDelay& delay, TimePoint now) const {
+    return GetMinSize(delay) + (std::max({end_time_, common_.end_time, now}) - now) / kDecayDivisor;
   }
 
   // A copy arrived after one that was sent `lag` later.
-  void RecordLag(Duration lag, TimePoint now) {
+  void RecordLag(Duration lag, const PathDelay& delay, TimePoint now) {
     // The second bound keeps a channel's requests well within the egress ToR's give_up_timeout.
     const Duration max_size =
         std::min(kMaxPeriods * limits_.probe_period, limits_.give_up_timeout / 2);
     if (lag > max_size) return;
     if (now >= spike_end_time_) {
       spike_end_time_ = now + lag;
-      spike_max_size_ =
-          std::min(std::max(kMaxGrowthPerSpike * GetSize(now), limits_.probe_period), max_size);
+      spike_max_size_ = std::min(
+          kMaxGrowthPerSpike * std::max(GetSize(delay, now), delay.GetBaseRoundTrip()), max_size);
     }
     const Duration size = std::min(kLagFactor * lag, spike_max_size_);
-    end_time_ = std::max(end_time_, now + kDecayDivisor * (size - limits_.min_reorder_window));
+    end_time_ = std::max(end_time_, now + kDecayDivisor * (size - GetMinSize(delay)));
     if (common_.widest == this) return;
     const TimePoint widest_end_time = common_.widest != nullptr ? common_.widest->end_time_ : now;
     common_.end_time =
@@ -61,14 +63,14 @@ class ReorderWindow {
   // A hop that delays copies for longer than this is avoided after the first few, so waiting for
   // those saves little.
   static constexpr int kMaxPeriods = 64;
-  // Beyond min_reorder_window.
+  // Beyond the minimum size.
   static constexpr int kMaxCommonPeriods = 8;
   // After one spike, however long, a loss is still repaired within 10 periods.
   static constexpr int kMaxGrowthPerSpike = 4;
 
   const SwitchLimits& limits_;
   Common& common_;
-  // When the size is back at min_reorder_window.
+  // When the size is back at its minimum.
   TimePoint end_time_;
   TimePoint spike_end_time_;
   Duration spike_max_size_{};

@@ -265,6 +265,8 @@ int ResolveSendGroupCount(const Topology& topology) {
 std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key) {
   const Duration round_trip = ComputeRoundTrip(topology);
   const Duration probe_round_trip = ComputeRecordRoundTrip(topology, /*record_size=*/0);
+  const std::vector unit_costs(topology.links.size(), Duration(1));
+  const auto diameter = static_cast<int>(ComputeWorstPathCost(topology, unit_costs).count());
   const SwitchLabels labels(topology);
   const std::vector<uint32_t> rack_list_hashes = HashRackLists(topology);
   std::vector<SwitchConfig> configs;
@@ -272,6 +274,7 @@ std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const Fabr
   for (size_t id = 0; id < topology.switches.size(); ++id) {
     configs.push_back(BuildSwitchConfig(topology, labels, id, key, round_trip));
     configs.back().probe_round_trip = probe_round_trip;
+    configs.back().diameter = diameter;
     configs.back().rack_list_hashes = rack_list_hashes;
   }
   AssignTiers(topology, configs);

@@ -14,7 +14,7 @@ constexpr Duration kRoundTrip = std::chrono::milliseconds(2);
 // Keeps a window full for 100 round trips in which its packets wait for `queue_delay`.
 class Sender {
  public:
-  explicit Sender(CongestionControl law) : window(limits, law) {}
+  explicit Sender(CongestionControl law) : window(limits, delay, law) {}
 
   // Returns the time that the last round took.
   Duration Run(uint8_t queue_delay) {
@@ -34,6 +34,7 @@ class Sender {
   }
 
   const SwitchLimits limits{MakeTestConfig()};
+  const PathDelay delay{limits};
   CongestionWindow window;
 
  private:
@@ -48,7 +49,8 @@ TEST(CongestionWindowTest, LongQueuesPaceBelowOnePacketPerRoundTrip) {
 
 TEST(CongestionWindowTest, FullWindowShrinksQuicklyBehindAVeryLongQueue) {
   const SwitchLimits limits{MakeTestConfig()};
-  CongestionWindow window(limits, CongestionControl::kDelay);
+  const PathDelay delay(limits);
+  CongestionWindow window(limits, delay, CongestionControl::kDelay);
   const Duration round_trip = 35 * limits.queue_target;
   const double initial_size = window.size();
   for (int round = 0; round < 4; ++round) {
@@ -87,7 +89,8 @@ TEST(CongestionWindowTest, IdleChannelDefersOnePauseAndKeepsItsMeanRate) {
 
 TEST(CongestionWindowTest, BacklogStartsWithItsFlightAndOneReportAddsAtMostAQuarter) {
   const SwitchLimits limits{MakeTestConfig()};
-  CongestionWindow window(limits, CongestionControl::kDelay);
+  const PathDelay delay(limits);
+  CongestionWindow window(limits, delay, CongestionControl::kDelay);
   window.RecordSent(8000, {}, kRoundTrip);
   window.ShrinkToFlight();
   window.RecordLeftFabric(8000);

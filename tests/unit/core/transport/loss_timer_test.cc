@@ -34,12 +34,14 @@ class LossTest : public testing::Test {
   IngressTor ingress_{2, egress_};
   const SwitchLimits& limits_ = ingress_.limits;
   const Duration period_ = limits_.probe_period;
+  const PathDelay delay_{limits_};
+  const Duration min_window_ = limits_.round_trip / 2;
 };
 
 TEST_F(LossTest, OvertakenCopyIsResentAfterTheRoundTripAndTheReorderWindow) {
   const Duration repair_time = MeasureRepairTime();
-  EXPECT_GE(repair_time, limits_.min_reorder_window);
-  EXPECT_LE(repair_time, limits_.round_trip + limits_.min_reorder_window + period_ / 10);
+  EXPECT_GE(repair_time, min_window_);
+  EXPECT_LE(repair_time, limits_.round_trip + min_window_ + period_ / 10);
   EXPECT_EQ(ingress_.counters->confirmed.Get(), 2);
 }
 
@@ -177,7 +179,9 @@ TEST_F(LossTest, NewPacketsThatArriveDoNotCancelTheRandomDelayOfFailedRetries) {
   std::vector<Duration> intervals;
   for (uint64_t retry_count = 0; retry_count < 12; ++retry_count) {
     const TimePoint start = ingress_.context.now;
-    ingress_.Receive(egress_.Receive(ingress_.SendPacket()));
+    const Record report = egress_.Receive(ingress_.SendPacket());
+    ingress_.context.now += limits_.round_trip;
+    ingress_.Receive(report);
     while (GetResentCount() == retry_count) ingress_.RunFor(period_ / 10);
     intervals.push_back(ingress_.context.now - start);
   }
@@ -190,13 +194,13 @@ TEST_F(LossTest, EachFailedRetryHalvesAWideReorderWindow) {
   const PathDelay delay(limits_);
   ReorderWindow::Common common;
   ReorderWindow window(limits_, common);
-  window.RecordLag(25 * period_, context.now);
+  window.RecordLag(25 * period_, delay_, context.now);
   LossTimer timer(context, delay, window);
   for (const int divisor : {1, 2}) {
     timer.BeginLossDetection();
     EXPECT_FALSE(timer.CheckLoss(context.now));
     EXPECT_EQ(timer.loss_time() - context.now,
-              delay.round_trip() + window.GetSize(context.now) / divisor);
+              delay.round_trip() + window.GetSize(delay_, context.now) / divisor);
     timer.RecordFailedRetry();
   }
 }
@@ -205,35 +209,36 @@ TEST_F(LossTest, OneSpikeWidensTheReorderWindowFourfoldAndItDecays) {
   ReorderWindow::Common common;
   ReorderWindow window(limits_, common);
   const TimePoint end_time(24 * period_);
-  for (TimePoint now; now <= end_time; now += period_) window.RecordLag(25 * period_, now);
-  EXPECT_EQ(window.GetSize(end_time), 4 * limits_.min_reorder_window);
-  EXPECT_EQ(window.GetSize(end_time + 100 * period_), limits_.min_reorder_window);
+  for (TimePoint now; now <= end_time; now += period_) window.RecordLag(25 * period_, delay_, now);
+  EXPECT_EQ(window.GetSize(delay_, end_time), 4 * limits_.round_trip);
+  EXPECT_EQ(window.GetSize(delay_, end_time + 100 * period_), min_window_);
 }
 
 TEST_F(LossTest, RepeatedSpikesWidenTheReorderWindowOnlyIfItCanOutlastThem) {
-  for (const auto& [lag, size] :
-       {std::pair{20 * period_, 60 * period_}, {200 * period_, limits_.min_reorder_window}}) {
+  for (const auto& [lag, size] : {std::pair{20 * limits_.round_trip, 60 * limits_.round_trip},
+                                  {200 * period_, min_window_}}) {
     ReorderWindow::Common common;
     ReorderWindow window(limits_, common);
     TimePoint now;
-    for (int spike = 0; spike < 20; ++spike) window.RecordLag(lag, now += lag);
-    EXPECT_EQ(window.GetSize(now), size);
+    for (int spike = 0; spike < 20; ++spike) window.RecordLag(lag, delay_, now += lag);
+    EXPECT_EQ(window.GetSize(delay_, now), size);
   }
 }
 
 TEST_F(LossTest, ReorderWindowOfOneRackWidensNoOther) {
   ReorderWindow::Common common;
   std::vector windows(3, ReorderWindow(limits_, common));
-  for (int spike = 0; spike < 3; ++spike) windows[0].RecordLag(2 * period_, {});
-  EXPECT_EQ(windows[2].GetSize({}), limits_.min_reorder_window);
-  windows[1].RecordLag(period_, {});
-  EXPECT_EQ(windows[2].GetSize({}), windows[1].GetSize({}));
-  EXPECT_LT(windows[2].GetSize({}), windows[0].GetSize({}));
+  for (int spike = 0; spike < 3; ++spike) windows[0].RecordLag(limits_.round_trip, delay_, {});
+  EXPECT_EQ(windows[2].GetSize(delay_, {}), min_window_);
+  windows[1].RecordLag(limits_.round_trip / 2, delay_, {});
+  EXPECT_EQ(windows[2].GetSize(delay_, {}), windows[1].GetSize(delay_, {}));
+  EXPECT_LT(windows[2].GetSize(delay_, {}), windows[0].GetSize(delay_, {}));
 
   TimePoint now;
   for (int spike = 0; spike < 20; ++spike)
-    windows[spike % 2].RecordLag(20 * period_, now += 20 * period_);
-  EXPECT_LT(windows[2].GetSize(now), 10 * period_);
+    windows[spike % 2].RecordLag(8 * period_, delay_, now += 8 * period_);
+  EXPECT_GT(windows[0].GetSize(delay_, now), 20 * period_);
+  EXPECT_LT(windows[2].GetSize(delay_, now), 10 * period_);
 }
 
 TEST_F(LossTest, ReportWithoutRoomForAllRunsStillShowsLosses) {
@@ -243,7 +248,7 @@ TEST_F(LossTest, ReportWithoutRoomForAllRunsStillShowsLosses) {
     report = egress_.Receive(ingress_.SendPacket());
   }
   ingress_.Receive(report);
-  ingress_.context.now += limits_.min_reorder_window + limits_.round_trip;
+  ingress_.context.now += 2 * limits_.round_trip;
   ingress_.Poll();
   // The runs alternate between one missing and one received packet.
   EXPECT_EQ(GetResentCount(), Ack::kMaxRunCount / 2);
@@ -319,7 +324,7 @@ TEST_F(LossTest, CongestedWindowOutlivesItsIdleChannelForOneQueueTimeout) {
   ingress_.Receive(egress_.Receive(copy));
   ingress_.RunFor(2 * limits_.queue_timeout);
   ingress_.SendPacket();
-  EXPECT_EQ(GetWindowSize(), limits_.initial_window);
+  EXPECT_EQ(GetWindowSize(), limits_.host_rate.GetBytesIn(2 * limits_.round_trip));
 }
 
 TEST_F(LossTest, OwnStallCountsTowardAPacingPause) {

@@ -15,6 +15,7 @@ constexpr auto kAssignments = std::to_array<std::string_view>({
     "batch_interval=500us",
     "send_groups=2",
     "hold_timeout=24h",
+    "watch_neighbors=false",
     "flowlet_gap=0",
     "flowlet_gap=60s",
     "flowlet_table_size=1",
