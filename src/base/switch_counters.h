@@ -216,6 +216,23 @@ struct HostPortCounters {
   Counter delivered;
 };
 
+// One class of a host port. Bytes are those of IP packets. A crash can miscount one write.
+struct HostClassCounters {
+  struct Direction {
+    void Record(size_t byte_count) {
+      packets.Add();
+      bytes.Add(byte_count);
+    }
+
+    Counter packets;
+    Counter bytes;
+  };
+
+  // Taken into custody, and written to the host.
+  Direction sent;
+  Direction received;
+};
+
 // The part of a ToR's custody that lies outside its memory; see core/custody/transaction.h.
 struct CommitLog {
   struct CounterUpdate {
@@ -339,6 +356,7 @@ struct SwitchCounters {
   std::array<SharedValue<bool>, kMaxHostsPerRack> is_host_port_failed;  // Gauges.
   std::array<LinkCounters, kMaxLinksPerSwitch> links;
   std::array<HostPortCounters, kMaxHostsPerRack> host_ports;
+  std::array<PerClass<HostClassCounters>, kMaxHostsPerRack> host_classes;
   // `confirmed` by GetFlowBucket, as sums of GetPacketWeight. A crash can leave out one commit.
   std::array<Counter, kCounterBucketCount> bucket_confirmations;
   CustodyStatus custody_status;

@@ -118,12 +118,13 @@ bool EmulatedSwitch::CanReadFrame(HostPortIndex port) const {
 }
 
 ClassSet EmulatedSwitch::GetReadableClasses(HostPortIndex port) const {
-  return CanReadFrame(port) ? kAllClasses : 0;
+  if (parts_->wires.timing().GetHostInputTime(port) > parts_->now) return 0;
+  return parts_->core.GetHostPort(port).GetAcceptedClasses();
 }
 
 bool EmulatedSwitch::CanReadFrameFor(HostPortIndex port, Ipv4Address destination,
-                                     TrafficClass /*traffic_class*/) const {
-  return parts_->core.GetHostPort(port).CanAcceptFrameFor(destination);
+                                     TrafficClass traffic_class) const {
+  return parts_->core.GetHostPort(port).CanAcceptFrameFor(destination, traffic_class);
 }
 
 void EmulatedSwitch::SetClassPlan(ClassPlan plan) { parts_->core.SetClassPlan(std::move(plan)); }

@@ -105,7 +105,8 @@ void EmulatedWires::SampleHeader(const Packet& packet, RoutedRecord record) {
                       .fallback = packet.hop.fallback,
                       .omitted_count = static_cast<uint16_t>(record.visited_count() - count),
                       .usable_ports = packet.usable_ports.bits(),
-                      .visited_count = static_cast<uint8_t>(count)};
+                      .visited_count = static_cast<uint8_t>(count),
+                      .traffic_class = record.traffic_class()};
   for (size_t index = 0; index < sample.visited_count; ++index) {
     sample.visited[index] = record.GetVisited(index == 0 ? 0 : index + sample.omitted_count);
   }

@@ -113,8 +113,8 @@ struct HeaderSample {
   static constexpr size_t kMaxVisitedCount = 31;
 
   TimePoint time;
-  // A copy is identified by visited[0], destination_rack, destination_port, ingress_incarnation,
-  // sequence and transmit_timestamp.
+  // A copy is identified by visited[0], destination_rack, destination_port, traffic_class,
+  // ingress_incarnation, sequence and transmit_timestamp.
   uint64_t sequence;
   uint64_t transmit_timestamp;
   Incarnation ingress_incarnation;
@@ -130,6 +130,7 @@ struct HeaderSample {
   uint64_t usable_ports;
   // The switches that the header lists, from the ingress ToR to the sending switch.
   uint8_t visited_count;
+  TrafficClass traffic_class;
   std::array<SwitchLabel, kMaxVisitedCount> visited;
 };
 

@@ -178,8 +178,8 @@ MUTANTS: dict[str, list[Edit]] = {
     ],
     "sequence_is_given_at_first_transmission": [
         Edit(CHANNEL, "(packet, identity_.next_sequence++)", "(packet, packet->sequence)"),
-        Edit(CHANNEL, "  queue_.Push(packet);",
-             "  packet->sequence = identity_.next_sequence++;\n  queue_.Push(packet);"),
+        Edit(CHANNEL, "  packet->queue_time = context_.now;",
+             "  packet->sequence = identity_.next_sequence++; packet->queue_time = context_.now;"),
     ],
     "predecessor_array_is_per_channel": [
         Edit("core/transport/ingress_channel.h", "  std::array<uint64_t, kFlowBucketCount> tails_",
@@ -239,8 +239,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "if (active_count_ == 0 || !behind_fragment_.empty()) return PopFragment();"),
     ],
     "incarnations_are_compared_only_for_equality": [
-        Edit(EGRESS, "channel.owner == header.replaced_owner",
-             "channel.owner < header.ingress_incarnation"),
+        Edit(EGRESS, "owner != header.replaced_owner", "owner > sender"),
     ],
     "acknowledgment_names_the_ingress_incarnation": [
         Edit("core/transport/ingress.cc", "ack.ingress_incarnation != context_.incarnation",
@@ -252,7 +251,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "return;"),
     ],
     "egress_channel_refuses_other_incarnations": [
-        Edit(EGRESS, "channel.owner == header.replaced_owner", "true"),
+        Edit(EGRESS, "owner != header.replaced_owner", "false"),
     ],
     "refusal_must_echo_the_current_target": [
         Edit(RECOVERY, "if (ack.egress_incarnation != identity_.target) return;",
@@ -311,7 +310,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(CUSTODY, "std::max<size_t>(identity.rack_count,", "std::max<size_t>(0,"),
     ],
     "recovery_keeps_resolved_sequences": [
-        Edit(DELIVERY, "    SetBit(index, sequence);", ""),
+        Edit(DELIVERY, "    SetBit(channel, sequence);", ""),
     ],
     "recovery_reuses_no_sequence": [
         Edit(RESTORE, "custody.header().sequences.end + kSequenceWindow", "1"),

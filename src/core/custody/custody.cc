@@ -37,7 +37,9 @@ void AllocateDeliveryChunks(const SwitchConfig& config, CustodyMemory& memory,
                             const CustodyContents& contents) {
   constexpr size_t kRecordsPerChunk = kSlotsPerChunk[kDeliverySizeClass];
   IdentityRecord identity = GetHeader(memory).identity;
-  const size_t record_count = ExtendIdentity(identity, config) + contents.delivery_block_count;
+  const size_t record_count =
+      std::max(ExtendIdentity(identity, config) + contents.delivery_block_count,
+               contents.delivery_slots.size());
   const size_t capacity = contents.chunk_indexes[kDeliverySizeClass].size() * kRecordsPerChunk;
   if (record_count <= capacity) return;
   std::vector<bool> is_used(memory.bytes().size() / kChunkSize);

@@ -75,7 +75,9 @@ struct IdentityRecord {
 struct SequenceRecord {
   // No channel has used this sequence or a higher one.
   uint64_t end = 0;
-  std::array<uint64_t, 3> padding{};
+  // The classes of which a sent packet was ever given up; see transport/ingress_classes.cc.
+  uint64_t unsettled_classes = 0;
+  std::array<uint64_t, 2> padding{};
 };
 
 // In the header, the top of a stack; in a chunk, the link to the one below it. Zero ends the stack.
@@ -107,14 +109,23 @@ struct PacketRecord {
   RackId destination_rack = 0;
   HostPortIndex destination_port = 0;
   HostPortIndex source_port = 0;
-  bool is_fragment = false;
+  TrafficClass traffic_class = 0;
+  uint8_t is_fragment : 1 = 0;
   // It keeps its destination if its prefix moves; see transport/ingress_recall.cc.
-  bool is_pinned = false;
+  uint8_t is_pinned : 7 = 0;
+};
+
+struct EgressChannelKey {
+  RackId source_rack = 0;
+  HostPortIndex port = 0;
+  TrafficClass traffic_class = kDefaultClass;
 };
 
 // Sequences that an egress channel has resolved. The channel's one record without bits says that
 // all below `sequence` are. In its other records, bit N stands for `sequence` + N.
 struct DeliveryRecord {
+  [[nodiscard]] EgressChannelKey key() const { return {source_rack, port, traffic_class}; }
+
   uint64_t sequence = 0;
   uint64_t bits = 0;
   // The number of the commit that gave the channel to `owner`. Older records are void.
@@ -122,8 +133,9 @@ struct DeliveryRecord {
   Incarnation owner = 0;
   RackId source_rack = 0;
   HostPortIndex port = 0;
+  TrafficClass traffic_class : 7 = 0;
   // See Egress::SealChannel.
-  bool is_sealed = false;
+  uint8_t is_sealed : 1 = 0;
 };
 
 // A write to a host whose result is not yet in the delivery records.
@@ -140,7 +152,8 @@ struct FrameEntry {
   // The channel's, before the write. Zero if the frame resolves no sequence.
   uint64_t cumulative;
   // The packet's sequence minus `cumulative`.
-  uint32_t distance;
+  uint32_t distance : 30;
+  uint32_t traffic_class : 2;
   RackId source_rack;
   // With the length prefix.
   uint16_t size : 15;

@@ -12,8 +12,12 @@ constexpr uint64_t kBlockSize = 64;
 
 uint64_t GetBlockStart(uint64_t sequence) { return sequence - sequence % kBlockSize; }
 
+EgressChannelKey GetChannelKey(HostPortIndex port, const FrameEntry& frame) {
+  return {frame.source_rack, port, static_cast<TrafficClass>(frame.traffic_class)};
+}
+
 bool IsSuccessor(const FrameEntry& next, const FrameEntry& frame) {
-  return next.source_rack == frame.source_rack &&
+  return next.source_rack == frame.source_rack && next.traffic_class == frame.traffic_class &&
          next.cumulative + next.distance == frame.cumulative + frame.distance + 1;
 }
 
@@ -28,86 +32,88 @@ DeliveryLog::DeliveryLog(Custody& custody, SwitchCounters& counters)
   const std::vector<Slot> slots = std::move(custody.recovered_contents().delivery_slots);
   for (const Slot slot : slots) {
     DeliveryRecord* record = GetRecord(slot);
-    if (record->bits == 0) channels_[GetIndex(record->source_rack, record->port)].record = record;
+    if (record->bits != 0) continue;
+    GetChannel(record->key()).record = record;
+    ++channel_count_;
   }
   for (const Slot slot : slots) {
     DeliveryRecord* record = GetRecord(slot);
-    const size_t index = GetIndex(record->source_rack, record->port);
-    if (record->generation != channels_[index].record->generation) {
+    Channel& channel = GetChannel(record->key());
+    if (record->generation != channel.record->generation) {
       EraseBlock(slot);
     } else if (record->bits != 0) {
-      blocks_.emplace(BlockKey{index, record->sequence}, slot);
-      ++channels_[index].block_count;
+      blocks_.emplace(BlockKey{&channel, record->sequence}, slot);
+      ++channel.block_count;
     }
   }
   if (!Reserve(0)) throw OperationError(Custody::kNoSpaceMessage);
 }
 
-void DeliveryLog::SetOwner(RackId source_rack, HostPortIndex port, Incarnation owner,
-                           uint64_t cumulative) {
-  const size_t index = GetIndex(source_rack, port);
-  DeliveryRecord*& record = channels_[index].record;
-  if (record == nullptr) record = GetRecord(custody_.slots().Allocate(kDeliverySizeClass));
-  transaction_.Write(record, DeliveryRecord{.sequence = cumulative,
-                                            .generation = transaction_.number(),
-                                            .owner = owner,
-                                            .source_rack = source_rack,
-                                            .port = port});
+void DeliveryLog::SetOwner(EgressChannelKey key, Incarnation owner, uint64_t cumulative) {
+  Channel& channel = GetChannel(key);
+  if (channel.record == nullptr) {
+    channel.record = GetRecord(custody_.slots().Allocate(kDeliverySizeClass));
+    ++channel_count_;
+  }
+  transaction_.Write(channel.record, DeliveryRecord{.sequence = cumulative,
+                                                    .generation = transaction_.number(),
+                                                    .owner = owner,
+                                                    .source_rack = key.source_rack,
+                                                    .port = key.port,
+                                                    .traffic_class = key.traffic_class});
   transaction_.Commit();
-  EraseBlocksBelow(index, UINT64_MAX);
+  EraseBlocksBelow(channel, UINT64_MAX);
 }
 
-void DeliveryLog::Seal(RackId source_rack, HostPortIndex port, uint64_t cumulative) {
-  const size_t index = GetIndex(source_rack, port);
-  DeliveryRecord record = *channels_[index].record;
-  record.sequence = std::max(record.sequence, cumulative);
-  record.is_sealed = true;
-  transaction_.Write(channels_[index].record, record);
-  transaction_.Commit();
-  EraseBlocksBelow(index, record.sequence);
-}
-
-void DeliveryLog::Resolve(HostPortIndex port, const FrameEntry& frame) {
-  const size_t index = GetIndex(frame.source_rack, port);
-  const Channel& channel = channels_[index];
+void DeliveryLog::Seal(EgressChannelKey key, uint64_t cumulative) {
+  Channel& channel = GetChannel(key);
   DeliveryRecord record = *channel.record;
-  const uint64_t sequence = frame.cumulative + frame.distance;
-  record.sequence = std::max(record.sequence, frame.cumulative);
+  record.sequence = std::max(record.sequence, cumulative);
+  record.is_sealed = 1;
+  transaction_.Write(channel.record, record);
+  transaction_.Commit();
+  EraseBlocksBelow(channel, record.sequence);
+}
+
+void DeliveryLog::Resolve(EgressChannelKey key, uint64_t cumulative, uint64_t sequence) {
+  Channel& channel = GetChannel(key);
+  DeliveryRecord record = *channel.record;
+  record.sequence = std::max(record.sequence, cumulative);
   if (sequence == record.sequence) {
-    record.sequence = channel.block_count == 0 ? sequence + 1 : SkipResolved(index, sequence + 1);
+    record.sequence = channel.block_count == 0 ? sequence + 1 : SkipResolved(channel, sequence + 1);
   } else if (sequence > record.sequence) {
-    SetBit(index, sequence);
+    SetBit(channel, sequence);
   }
   if (record.sequence != channel.record->sequence) transaction_.Write(channel.record, record);
   transaction_.Commit();
-  if (channel.block_count > 0) EraseBlocksBelow(index, record.sequence);
+  if (channel.block_count > 0) EraseBlocksBelow(channel, record.sequence);
 }
 
-void DeliveryLog::SetBit(size_t index, uint64_t sequence) {
-  const auto [block, is_new] = blocks_.try_emplace({index, GetBlockStart(sequence)});
+void DeliveryLog::SetBit(Channel& channel, uint64_t sequence) {
+  const auto [block, is_new] = blocks_.try_emplace({&channel, GetBlockStart(sequence)});
   if (is_new) {
     block->second = custody_.slots().Allocate(kDeliverySizeClass);
-    ++channels_[index].block_count;
+    ++channel.block_count;
   }
-  DeliveryRecord record = *channels_[index].record;
+  DeliveryRecord record = *channel.record;
   record.sequence = GetBlockStart(sequence);
   record.bits = GetRecord(block->second)->bits | uint64_t{1} << sequence % kBlockSize;
   transaction_.Write(GetRecord(block->second), record);
 }
 
-uint64_t DeliveryLog::SkipResolved(size_t index, uint64_t sequence) const {
+uint64_t DeliveryLog::SkipResolved(const Channel& channel, uint64_t sequence) const {
   while (true) {
     const uint64_t start = GetBlockStart(sequence);
-    const auto block = blocks_.find({index, start});
+    const auto block = blocks_.find({&channel, start});
     if (block == blocks_.end()) return sequence;
     sequence += std::countr_one(GetRecord(block->second)->bits >> sequence % kBlockSize);
     if (sequence < start + kBlockSize) return sequence;
   }
 }
 
-void DeliveryLog::EraseBlocksBelow(size_t index, uint64_t end) {
-  auto block = blocks_.lower_bound({index, 0});
-  for (size_t& count = channels_[index].block_count; count > 0; --count) {
+void DeliveryLog::EraseBlocksBelow(Channel& channel, uint64_t end) {
+  auto block = blocks_.lower_bound({&channel, 0});
+  for (size_t& count = channel.block_count; count > 0; --count) {
     if (block->first.second + std::bit_width(GetRecord(block->second)->bits) > end) return;
     EraseBlock(block->second);
     block = blocks_.erase(block);
@@ -147,7 +153,7 @@ void DeliveryLog::BeginWrite(HostPortIndex port, std::span<const FrameEntry> fra
                   frames.size(), port});
   transaction_.Commit();
   for (const FrameEntry& frame : frames) {
-    PrefetchLine(channels_[GetIndex(frame.source_rack, port)].record);
+    if (frame.cumulative != 0) PrefetchLine(GetChannel(GetChannelKey(port, frame)).record);
   }
 }
 
@@ -161,7 +167,7 @@ void DeliveryLog::FinishWrite(HostPortIndex port, std::span<const FrameEntry> fr
          ++index) {
       ++frame.cumulative;
     }
-    Resolve(port, frame);
+    Resolve(GetChannelKey(port, frame), frame.cumulative, frame.cumulative + frame.distance);
   }
   const auto count_packets = [](std::span<const FrameEntry> entries) {
     return std::ranges::count_if(entries, [](const FrameEntry& entry) { return entry.is_packet; });
@@ -219,9 +225,9 @@ void DeliveryLog::ApplyProgress(HostPortIndex port, std::span<const FrameEntry> 
 
 std::vector<DeliveryRecord> DeliveryLog::ListRecords() const {
   std::vector<DeliveryRecord> records;
-  for (const Channel& channel : channels_) {
+  channels_.ForEachElement([&](const Channel& channel) {
     if (channel.record != nullptr) records.push_back(*channel.record);
-  }
+  });
   for (const auto& [key, slot] : blocks_) records.push_back(*GetRecord(slot));
   return records;
 }

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory_resource>
 
+#include "base/class_table.h"
 #include "base/prefetch.h"
 #include "core/custody/custody.h"
 
@@ -16,26 +17,28 @@ namespace suvi {
 class DeliveryLog {
  public:
   // Takes the recovered delivery records. Throws OperationError if there is no space for one record
-  // for each channel.
+  // for each rack and host port.
   DeliveryLog(Custody& custody, SwitchCounters& counters);
 
   // Makes sure that `packet_count` packets can be resolved ahead of their channels' cumulative
   // sequences. Returns false if the memory is exhausted. Other packets need no space.
   bool Reserve(size_t packet_count) {
-    return custody_.slots().Reserve(kDeliverySizeClass,
-                                    channels_.size() + blocks_.size() + packet_count);
+    return custody_.slots().Reserve(kDeliverySizeClass, std::max(channels_.size(), channel_count_) +
+                                                            blocks_.size() + packet_count);
+  }
+  // The same, with room for the record of a channel that has none yet.
+  bool ReserveChannel(size_t packet_count) {
+    return channel_count_ < channels_.size() || Reserve(packet_count + 1);
   }
 
-  void PrefetchChannel(RackId source_rack, HostPortIndex port) const {
-    PrefetchLine(&channels_[GetIndex(source_rack, port)]);
-  }
+  void PrefetchChannel(EgressChannelKey key) { PrefetchLine(&GetChannel(key)); }
 
   // Starts the channel over, with everything below `cumulative` resolved.
-  void SetOwner(RackId source_rack, HostPortIndex port, Incarnation owner, uint64_t cumulative);
+  void SetOwner(EgressChannelKey key, Incarnation owner, uint64_t cumulative);
   // Resolves all sequences below `cumulative`, and marks the channel until the next SetOwner.
-  void Seal(RackId source_rack, HostPortIndex port, uint64_t cumulative);
-  // Resolves the frame's sequence, and all below its `cumulative`.
-  void Resolve(HostPortIndex port, const FrameEntry& frame);
+  void Seal(EgressChannelKey key, uint64_t cumulative);
+  // Resolves `sequence`, and all below `cumulative`.
+  void Resolve(EgressChannelKey key, uint64_t cumulative, uint64_t sequence);
 
   void BeginWrite(HostPortIndex port, std::span<const FrameEntry> frames);
   // `frames` are the first of those from BeginWrite. The host has them, apart from the last
@@ -49,16 +52,16 @@ class DeliveryLog {
   [[nodiscard]] std::vector<DeliveryRecord> ListRecords() const;
 
  private:
-  // A channel's index, and the first of the 64 sequences in one record.
-  using BlockKey = std::pair<size_t, uint64_t>;
-
   struct Channel {
     DeliveryRecord* record = nullptr;
     size_t block_count = 0;
   };
 
-  [[nodiscard]] size_t GetIndex(RackId source_rack, HostPortIndex port) const {
-    return source_rack * port_count_ + port;
+  // With the first of the 64 sequences in one record.
+  using BlockKey = std::pair<const Channel*, uint64_t>;
+
+  Channel& GetChannel(EgressChannelKey key) {
+    return channels_.GetElement(key.traffic_class, key.source_rack * port_count_ + key.port);
   }
   [[nodiscard]] DeliveryRecord* GetRecord(Slot slot) const {
     return reinterpret_cast<DeliveryRecord*>(custody_.slots().GetRecord(slot));
@@ -67,17 +70,19 @@ class DeliveryLog {
   void StoreWriteSummary(HostPortIndex port, std::span<const FrameEntry> frames);
   void ApplyProgress(HostPortIndex port, std::span<const FrameEntry> listed_frames,
                      const WriteProgress& progress);
-  void SetBit(size_t index, uint64_t sequence);
+  void SetBit(Channel& channel, uint64_t sequence);
   // Returns the first sequence from `sequence` on whose bit is not set.
-  [[nodiscard]] uint64_t SkipResolved(size_t index, uint64_t sequence) const;
-  void EraseBlocksBelow(size_t index, uint64_t end);
+  [[nodiscard]] uint64_t SkipResolved(const Channel& channel, uint64_t sequence) const;
+  void EraseBlocksBelow(Channel& channel, uint64_t end);
   void EraseBlock(Slot slot);
 
   Custody& custody_;
   Transaction& transaction_;
   SwitchCounters& counters_;
   size_t port_count_;
-  std::vector<Channel> channels_;
+  ClassTable<Channel> channels_;
+  // Those with a record.
+  size_t channel_count_ = 0;
   std::pmr::unsynchronized_pool_resource block_memory_;
   std::pmr::map<BlockKey, Slot> blocks_{&block_memory_};
 };

@@ -16,6 +16,9 @@ struct SwitchLimits {
   void SetScales(const SwitchConfig& config, int probe_scale, int batch_scale);
 
   [[nodiscard]] Duration GetQueueTarget(PortIndex port) const { return link_queue_targets[port]; }
+  [[nodiscard]] size_t GetMaxPortMemorySize() const {
+    return custody_memory_size + (kTrafficClassCount - 1) * class_memory_reserve;
+  }
 
   int period_scale = 1;
   Duration probe_period;
@@ -73,6 +76,8 @@ struct SwitchLimits {
   size_t ingress_buffer_size = 0;
   size_t hold_buffer_size = 0;
   size_t custody_memory_size = 0;
+  // The RAM that a class may take even if its port has reached custody_memory_size.
+  size_t class_memory_reserve = 0;
   // The hold buffer for stalled destinations, which includes hold_buffer_size.
   size_t stalled_hold_buffer_size = 0;
   // The least that a packet counts in those buffers.
@@ -82,8 +87,9 @@ struct SwitchLimits {
   uint32_t elephant_flowlet_packets = 1;
   // The most that a channel's unresolved sequences span, up to kSequenceWindow.
   uint32_t sequence_window = 4096;
+  // For each host port and class.
   size_t egress_buffer = 0;
-  // What the channels into one host port may have unresolved together.
+  // What the channels of one class into one host port may have unresolved together.
   size_t egress_grant = 0;
   // How far egress_grant may grow for a path that is longer than configured. A grant times this is
   // the channel's share of egress_buffer.

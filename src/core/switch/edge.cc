@@ -39,9 +39,11 @@ bool Edge::HandleRecord(RoutedRecord record, Packet* storage) {
 
 void Edge::PrefetchRecordState(RoutedRecord record) {
   if (GetRecordType(record.bytes()) == RecordType::kAck) {
-    ingress_.PrefetchChannel({record.source_rack(), PeekAckHostPort(record)});
+    ingress_.PrefetchChannel(
+        {{record.source_rack(), PeekAckHostPort(record)}, record.traffic_class()});
   } else {
-    egress_.PrefetchChannel(record.source_rack(), PeekDataHostPort(record));
+    egress_.PrefetchChannel(
+        {record.source_rack(), PeekDataHostPort(record), record.traffic_class()});
   }
 }
 
@@ -73,7 +75,8 @@ void Edge::SendData(Packet* packet, PathTiming timing, bool is_retransmission) {
   // The wait for this batch overlaps with serialization. A wait for a window, a timer or a route
   // may have ended only now, so it does not.
   const bool has_waited_only_for_batch =
-      !is_retransmission && (packet->queue_time == context_.now || were_uplinks_full_);
+      !is_retransmission && (packet->queue_time == context_.now ||
+                             were_uplinks_full_[RoutedRecord(packet->output()).scheduling_class()]);
   packet->ready_time = std::max(
       packet->ready_time, has_waited_only_for_batch ? context_.previous_batch_time : context_.now);
   if (is_retransmission) packet->output()[0] |= kRetransmissionFlag;
@@ -99,17 +102,19 @@ TimePoint Edge::Poll() {
   const uint32_t change_count = forwarder_.routes().change_count();
   if (std::exchange(route_change_count_, change_count) != change_count) {
     ingress_.UpdatePaths();
-    were_uplinks_full_ = false;
+    were_uplinks_full_ = {};
   }
   ingress_.Poll();
-  were_uplinks_full_ = ingress_.ready_count() > 0;
-  context_.ready_channel_counts.fill(ingress_.ready_count());
+  for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+    context_.ready_channel_counts[index] = ingress_.ready_count(index);
+    were_uplinks_full_[index] = ingress_.ready_count(index) > 0;
+  }
   TimePoint deadline = DeliverFrames();
   const size_t ready_count = ingress_.ready_count();
   deadline = std::min(deadline, egress_.SendAcks());
   ingress_.CommitConfirmations();
   // An acknowledgment within the rack has opened a window.
-  if (ingress_.ready_count() > ready_count) return context_.now;
+  if (ingress_.ready_count() > ready_count || ingress_.has_sibling_work()) return context_.now;
   return std::min(deadline, ingress_.deadline());
 }
 
@@ -129,10 +134,10 @@ void Edge::Inspect(SwitchView& view) const {
   }
   ingress_.ForEachChannel([&](const IngressChannel& channel) {
     if (channel.IsIdle()) return;
-    view.channels.push_back({context_.config.addresses.GetHostIndex(channel.destination()),
-                             channel.queued_count(), channel.sent_count(), channel.window_size(),
-                             ingress_.GetRoundTrip(channel.destination().rack),
-                             channel.is_stalled()});
+    view.channels.push_back(
+        {context_.config.addresses.GetHostIndex(channel.destination()), channel.traffic_class(),
+         channel.queued_count(), channel.sent_count(), channel.window_size(),
+         ingress_.GetRoundTrip(channel.destination().rack), channel.is_stalled()});
   });
 }
 

@@ -114,6 +114,15 @@ void HostPort::DiscardAbandonedFrames() {
   });
 }
 
+ClassSet HostPort::GetAcceptedClasses() const {
+  if (!CanAcceptAnyClass()) return 0;
+  ClassSet classes = 0;
+  for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+    if (ingress_.ledger().HasCapacity(index_, index)) classes |= GetClassBit(index);
+  }
+  return classes;
+}
+
 void HostPort::HandleFrame(Bytes frame) {
   transaction_.Count(context_.counters.host_ports[index_].rx_frames);
   transaction_.Count(context_.counters.host_ports[index_].rx_bytes, frame.size());
@@ -259,8 +268,11 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   }
   if (packet.ttl() < 2) return drop_packet(LossReason::kHostTtl, IcmpError::kTimeExceeded);
 
-  const uint32_t flow_hash = HashFlow(GetFlowKey(packet));
-  ingress_.AcceptPacket(index_, packet, flow_hash, *destination);
+  const FlowKey flow = GetFlowKey(packet);
+  const TrafficClass traffic_class = context_.classes.Classify(packet.dscp(), flow);
+  last_class_ = traffic_class;
+  counters.host_classes[index_][traffic_class].sent.Record(packet.bytes().size());
+  ingress_.AcceptPacket(index_, packet, HashFlow(flow), *destination, traffic_class);
 }
 
 void HostPort::SendIcmpError(IcmpError error, Ipv4Packet cause, Bytes destination_mac) {

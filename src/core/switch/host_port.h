@@ -28,14 +28,16 @@ class HostPort {
   // For a port that joins the TCP segments of one write: lets frames wait for the rest of theirs.
   void SetCoalescing(bool is_coalescing);
 
+  // For a port with one queue, which is paused while the class of its latest packet is.
   [[nodiscard]] bool CanAcceptFrame() const {
-    return !MustWriteReplies() && ingress_.ledger().HasCapacity(index_) &&
-           context_.custody->HasPacketSlot();
+    if (!last_class_) return GetAcceptedClasses() == kAllClasses;
+    return CanAcceptAnyClass() && ingress_.ledger().HasCapacity(index_, *last_class_);
   }
+  [[nodiscard]] ClassSet GetAcceptedClasses() const;
   // For a port that can keep one destination's frames back.
-  [[nodiscard]] bool CanAcceptFrameFor(Ipv4Address destination) const {
+  [[nodiscard]] bool CanAcceptFrameFor(Ipv4Address destination, TrafficClass traffic_class) const {
     const std::optional<HostLocation> host = context_.config.addresses.FindOwner(destination);
-    return !host || ingress_.HasCapacity(index_, *host);
+    return !host || ingress_.HasCapacity(index_, {*host, traffic_class});
   }
   // Stale input is that of a host that has left. It is forwarded, but its MAC address is ignored.
   void SetInputStale(bool is_stale) { is_input_stale_ = is_stale; }
@@ -60,6 +62,9 @@ class HostPort {
   [[nodiscard]] bool MustWriteReplies() const {
     return staged_gateway_count_ == SwitchLimits::kGatewayBuffer && is_connected_ &&
            !is_write_blocked_ && !resume_time_;
+  }
+  [[nodiscard]] bool CanAcceptAnyClass() const {
+    return !MustWriteReplies() && context_.custody->HasPacketSlot();
   }
   void DispatchFrame(Bytes frame);
   void Refuse(RefusalReason reason) {
@@ -102,6 +107,8 @@ class HostPort {
   RackEcho& echo_;
   HostPortIndex index_;
   Gateway gateway_;
+  // Empty before this process has accepted a packet.
+  std::optional<TrafficClass> last_class_;
   bool is_connected_ = false;
   bool is_coalescing_ = false;
   bool is_input_stale_ = false;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/traffic_class.h"
 #include "base/units.h"
 
 namespace suvi {
@@ -48,6 +49,7 @@ struct HostPortView {
 // A channel that has packets in custody.
 struct ChannelView {
   HostIndex destination;
+  TrafficClass traffic_class;
   size_t queued_packets;
   size_t unresolved_packets;
   double window_bytes;

@@ -2,20 +2,22 @@
 
 #include <vector>
 
+#include "base/slot_memory.h"
 #include "core/transport/stored_packet.h"
 
 namespace suvi {
 
 // Decides whether a ToR takes another frame from a host, by one account in bytes for each host port
-// and destination.
+// and channel.
 //
-// Each byte of an account is in its port's ingress buffer or in its port's hold buffer. A full
-// ingress buffer pauses the port, so congestion soon becomes backpressure. The hold buffer takes
-// what waits for another reason, such as an outage, so that the host's other traffic goes on. No
-// port takes room from another.
+// Each byte of an account is in its port's ingress buffer for its class, or in its port's hold
+// buffer. A full ingress buffer pauses the class, so congestion soon becomes backpressure. The hold
+// buffer takes what waits for another reason, such as an outage, so that the host's other traffic
+// goes on. No port takes room from another, and no class from another's ingress buffer.
 //
 // The ports share one more limit, max_recovery_time. A quarter as much again is divided equally
-// among them, so that a port with few packets goes on when others have exhausted it.
+// among them, so that a port with few packets goes on when others have exhausted it. Likewise, a
+// class with few packets goes on when others have exhausted its port's part, or its port's RAM.
 //
 // While the fabric is short of CPU time, a port that can be paused takes only as many packets as
 // it has recently delivered. More would be a standing queue, whose RAM and cache misses cost CPU
@@ -47,43 +49,55 @@ class AdmissionLedger {
         limits_(context.limits),
         ports_(context.config.host_ports.size()),
         reserved_recovery_time_(limits_.max_recovery_time / 4 / std::ssize(ports_)),
-        accounts_(MemoryMap::CreateOnHeap(context.config.addresses.host_count() * ports_.size() *
-                                          sizeof(Account))) {}
+        accounts_(context.config.addresses.host_count() * kTrafficClassCount + 1,
+                  ports_.size() * sizeof(Account)) {}
 
   // The accounts of the channel with this pool index, by host port.
-  [[nodiscard]] std::span<Account> GetAccounts(size_t channel_index) const {
-    return {reinterpret_cast<Account*>(accounts_.bytes().data()) + channel_index * ports_.size(),
-            ports_.size()};
+  [[nodiscard]] std::span<Account> GetAccounts(size_t channel_index) {
+    const auto get_accounts = [&](size_t index) {
+      return std::span(
+          reinterpret_cast<Account*>(accounts_.GetAddress(index * ports_.size() * sizeof(Account))),
+          ports_.size());
+    };
+    while (used_index_count_ <= channel_index) {
+      std::ranges::fill(get_accounts(used_index_count_++), Account{});
+    }
+    return get_accounts(channel_index);
   }
 
   // What a port may have in its ingress buffer however late the fabric is.
   [[nodiscard]] size_t min_packet_count() const { return min_packet_count_; }
 
-  // The port's packets, in proportion to its bytes in the ingress buffer.
+  // The port's packets, in proportion to its bytes in the ingress buffers.
   [[nodiscard]] size_t CountIngressPackets(HostPortIndex index) const {
+    size_t count = 0;
+    for (const Buffer& buffer : ports_[index].buffers) {
+      if (buffer.size > 0) count += buffer.packet_count * buffer.ingress_size() / buffer.size;
+    }
+    return count;
+  }
+
+  [[nodiscard]] bool HasCapacity(HostPortIndex index,
+                                 TrafficClass traffic_class = kDefaultClass) const {
     const Port& port = ports_[index];
-    return port.size == 0 ? 0 : port.packet_count * GetIngressSize(index) / port.size;
-  }
-
-  [[nodiscard]] size_t GetIngressSize(HostPortIndex index) const {
-    return ports_[index].size - ports_[index].held_size;
-  }
-
-  [[nodiscard]] bool HasCapacity(HostPortIndex index) const {
-    return GetIngressSize(index) < limits_.ingress_buffer_size &&
-           !ExceedsService(ports_[index], 1) &&
-           ports_[index].memory_size <
-               std::max(limits_.custody_memory_size, ports_[index].inherited_memory_limit) &&
+    const Buffer& buffer = port.buffers[traffic_class];
+    return buffer.ingress_size() < limits_.ingress_buffer_size &&
+           !ExceedsService(port, buffer, 1) &&
+           (port.memory_size < std::max(limits_.custody_memory_size, port.inherited_memory_limit) ||
+            buffer.memory_size < limits_.class_memory_reserve) &&
            (recovery_time_ < limits_.max_recovery_time ||
-            ports_[index].recovery_time < reserved_recovery_time_);
+            port.recovery_time < reserved_recovery_time_ ||
+            buffer.recovery_time * kTrafficClassCount < reserved_recovery_time_);
   }
 
   // For a port that can keep one destination's frames back. By a dynamic threshold, congested
   // destinations always leave room for another (Choudhury and Hahne, 1998).
-  [[nodiscard]] bool HasCapacity(HostPortIndex index, const Account& account) const {
-    return HasCapacity(index) &&
+  [[nodiscard]] bool HasCapacity(HostPortIndex index, TrafficClass traffic_class,
+                                 const Account& account) const {
+    const size_t ingress_size = ports_[index].buffers[traffic_class].ingress_size();
+    return HasCapacity(index, traffic_class) &&
            account.size - account.held_size <
-               kThresholdFactor * (limits_.ingress_buffer_size - GetIngressSize(index));
+               kThresholdFactor * (limits_.ingress_buffer_size - ingress_size);
   }
 
   // Whether the host waits while its port has no capacity. Otherwise it loses packets.
@@ -98,18 +112,26 @@ class AdmissionLedger {
     decay_time_ = context_.now;
     const Duration horizon = kServiceRoundTrips * (limits_.max_round_trip + limits_.dead_interval);
     const double factor = ToSeconds(horizon) / ToSeconds(horizon + interval);
-    for (Port& port : ports_) port.service_count *= factor;
+    for (Port& port : ports_) {
+      for (Buffer& buffer : port.buffers) buffer.service_count *= factor;
+    }
   }
 
   // A new packet is charged to its port at once, and to its account when it joins its channel.
   void ChargePort(Packet& packet) {
-    Port& port = ports_[packet.source_port];
     packet.charge = std::max<size_t>(packet.ip_size, limits_.min_charge);
     packet.scan_index = scan_index_;
-    port.size += packet.charge;
-    port.memory_size += PacketPool::GetSlotSize(packet.slot);
-    ++port.packet_count;
-    AddRecoveryTime(port, EstimateRecoveryTime(packet));
+    AddToPort(packet, 1);
+  }
+  // For a packet that is charged only to its port. The class need not be unpaused, since the host
+  // has not sent the packet in it. Returns false if the class is too far beyond its ingress buffer.
+  bool TryChangeClass(Packet& packet, TrafficClass traffic_class) {
+    const Buffer& buffer = ports_[packet.source_port].buffers[traffic_class];
+    if (buffer.ingress_size() >= kFollowerFactor * limits_.ingress_buffer_size) return false;
+    AddToPort(packet, -1);
+    packet.traffic_class = traffic_class;
+    AddToPort(packet, 1);
+    return true;
   }
   static void ChargeAccount(Account& account, const Packet& packet) {
     account.size += packet.charge;
@@ -125,25 +147,31 @@ class AdmissionLedger {
   void EndScan() { ++scan_index_; }
 
   // Moves bytes to the hold buffer while it has room, until `account` has `max_held_size` there.
-  void Hold(HostPortIndex index, Account& account, bool is_stalled = false,
-            size_t max_held_size = SIZE_MAX) {
+  void Hold(HostPortIndex index, TrafficClass traffic_class, Account& account,
+            bool is_stalled = false, size_t max_held_size = SIZE_MAX) {
     Port& port = ports_[index];
     const size_t capacity =
         is_stalled ? limits_.stalled_hold_buffer_size : limits_.hold_buffer_size;
     const size_t room = capacity - std::min(capacity, port.held_size);
     const size_t held_size = std::min({account.size, max_held_size, account.held_size + room});
-    if (held_size > account.held_size) SetHeldSize(port, account, held_size);
+    if (held_size > account.held_size)
+      SetHeldSize(port, port.buffers[traffic_class], account, held_size);
   }
 
   // A successor's buffers can be smaller than what it restores. The excess, and in that case half
   // of the ingress buffer, overfills the hold buffer, so that it does not pause the host.
-  void HoldExcess(HostPortIndex index, Account& account) {
-    const bool has_excess = ports_[index].size >= limits_.ingress_buffer_size +
-                                                      limits_.stalled_hold_buffer_size +
-                                                      limits_.host_mtu;
-    const size_t size = GetIngressSize(index);
+  void HoldExcess(HostPortIndex index, TrafficClass traffic_class, Account& account) {
+    Port& port = ports_[index];
+    Buffer& buffer = port.buffers[traffic_class];
+    const size_t size = buffer.ingress_size();
+    // Flows that change their class can cause this much, and each start would add to it.
+    const size_t max_size = kFollowerFactor * limits_.ingress_buffer_size + 2 * limits_.host_mtu;
+    if (HasSentSeveralClasses(index) && size < max_size) return;
+    const bool has_excess = size + port.held_size >= limits_.ingress_buffer_size +
+                                                         limits_.stalled_hold_buffer_size +
+                                                         limits_.host_mtu;
     const size_t excess = size - std::min(size, limits_.ingress_buffer_size / (has_excess ? 2 : 1));
-    SetHeldSize(ports_[index], account, std::min(account.size, account.held_size + excess));
+    SetHeldSize(port, buffer, account, std::min(account.size, account.held_size + excess));
   }
 
   // After HoldExcess, does the same for custody_memory_size, until the excess has left.
@@ -189,6 +217,8 @@ class AdmissionLedger {
  private:
   // A lone account may fill three quarters of the ingress buffer.
   static constexpr size_t kThresholdFactor = 3;
+  // With packets that follow their flow into it, a class may have this many ingress buffers.
+  static constexpr size_t kFollowerFactor = 2;
   // A backlog shrinks by at least 3% of what is delivered, which a load of 95% leaves spare.
   static constexpr size_t kDecayDivisor = 32;
   static constexpr size_t kCongestedDecayDivisor = 4;
@@ -200,20 +230,30 @@ class AdmissionLedger {
   static constexpr size_t kMinBufferDivisor = 16;
   static constexpr Duration kUnaffectedFlowTimeout = std::chrono::milliseconds(250);
 
-  // Sums over the port's packets and accounts.
-  struct Port {
+  // Sums over a port's packets and accounts of one class.
+  struct Buffer {
+    [[nodiscard]] size_t ingress_size() const { return size - held_size; }
+
     size_t size = 0;
     size_t held_size = 0;
     size_t memory_size = 0;
-    // See AllowExcessMemory.
-    size_t inherited_memory_limit = 0;
-    bool is_pausable = true;
-    // Until then, the port counts as having traffic that is neither congested nor held.
-    TimePoint unaffected_flow_end_time = TimePoint::min();
     size_t packet_count = 0;
     Duration recovery_time{};
     // Packets that have left custody, with an exponential decay.
     double service_count = 0;
+    // Until then, the buffer counts as having traffic that is neither congested nor held.
+    TimePoint unaffected_flow_end_time = TimePoint::min();
+  };
+
+  struct Port {
+    // These three are sums over `buffers`.
+    size_t held_size = 0;
+    size_t memory_size = 0;
+    Duration recovery_time{};
+    // See AllowExcessMemory.
+    size_t inherited_memory_limit = 0;
+    bool is_pausable = true;
+    PerClass<Buffer> buffers;
   };
 
   // See journal/bugs/recovery-outlasts-hold-timeout.md for the measurements.
@@ -223,59 +263,74 @@ class AdmissionLedger {
     return std::chrono::nanoseconds(kPacketTimeNs +
                                     PacketPool::GetSlotSize(packet.slot) / kBytesPerNs);
   }
-  void AddRecoveryTime(Port& port, Duration duration) {
-    port.recovery_time += duration;
-    recovery_time_ += duration;
+  [[nodiscard]] bool HasSentSeveralClasses(HostPortIndex index) const {
+    return std::ranges::count_if(context_.counters.host_classes[index], [](const auto& counters) {
+             return counters.sent.packets.Get() > 0;
+           }) > 1;
   }
 
-  static void SetHeldSize(Port& port, Account& account, size_t held_size) {
-    port.held_size += held_size - std::exchange(account.held_size, held_size);
+  // `count` is 1 or -1.
+  void AddToPort(const Packet& packet, ptrdiff_t count) {
+    Port& port = ports_[packet.source_port];
+    Buffer& buffer = port.buffers[packet.traffic_class];
+    const size_t memory_size = count * PacketPool::GetSlotSize(packet.slot);
+    const Duration recovery_time = count * EstimateRecoveryTime(packet);
+    buffer.size += count * packet.charge;
+    buffer.packet_count += count;
+    buffer.memory_size += memory_size;
+    port.memory_size += memory_size;
+    buffer.recovery_time += recovery_time;
+    port.recovery_time += recovery_time;
+    recovery_time_ += recovery_time;
+  }
+
+  static void SetHeldSize(Port& port, Buffer& buffer, Account& account, size_t held_size) {
+    const size_t increase = held_size - std::exchange(account.held_size, held_size);
+    buffer.held_size += increase;
+    port.held_size += increase;
   }
 
   // Whether the packets in the ingress buffer have reached `fraction` of their limit under
   // overload.
-  [[nodiscard]] bool ExceedsService(const Port& port, double fraction) const {
+  [[nodiscard]] bool ExceedsService(const Port& port, const Buffer& buffer, double fraction) const {
     if (!context_.overload.is_fabric_overloaded() || !port.is_pausable) return false;
     const double max_count =
-        std::max(port.service_count + kExtraPacketCount, static_cast<double>(min_packet_count_));
-    return static_cast<double>(port.packet_count * (port.size - port.held_size)) >
-           fraction * max_count * static_cast<double>(port.size);
+        std::max(buffer.service_count + kExtraPacketCount, static_cast<double>(min_packet_count_));
+    return static_cast<double>(buffer.packet_count * buffer.ingress_size()) >
+           fraction * max_count * static_cast<double>(buffer.size);
   }
 
   // Only a delivery without a backlog shows congestion. Acknowledgments come in bursts, so the
   // threshold that ends it is much lower.
-  void UpdateCongestion(const Port& port, Account& account) const {
-    const size_t ingress_size = port.size - port.held_size;
+  void UpdateCongestion(const Port& port, const Buffer& buffer, Account& account) const {
     if (account.size == 0) {
       account.is_congested = false;
     } else if (account.held_size == 0) {
       const size_t eighths = account.is_congested ? 4 : 7;
       account.is_congested =
-          port.is_pausable && (ingress_size >= limits_.ingress_buffer_size / 8 * eighths ||
-                               ExceedsService(port, static_cast<double>(eighths) / 8));
+          port.is_pausable && (buffer.ingress_size() >= limits_.ingress_buffer_size / 8 * eighths ||
+                               ExceedsService(port, buffer, static_cast<double>(eighths) / 8));
     }
   }
 
   void Discharge(Account& account, const Packet& packet) {
     Port& port = ports_[packet.source_port];
+    Buffer& buffer = port.buffers[packet.traffic_class];
     account.size -= packet.charge;
     if (packet.scan_index == scan_index_) account.unscanned_size -= packet.charge;
-    UpdateCongestion(port, account);
-    port.size -= packet.charge;
-    port.memory_size -= PacketPool::GetSlotSize(packet.slot);
-    --port.packet_count;
-    ++port.service_count;
-    AddRecoveryTime(port, -EstimateRecoveryTime(packet));
+    UpdateCongestion(port, buffer, account);
+    AddToPort(packet, -1);
+    ++buffer.service_count;
     if (account.held_size == 0) {
       if (!account.is_congested)
-        port.unaffected_flow_end_time = context_.now + kUnaffectedFlowTimeout;
+        buffer.unaffected_flow_end_time = context_.now + kUnaffectedFlowTimeout;
       return;
     }
-    const size_t divisor = account.is_congested && context_.now >= port.unaffected_flow_end_time
+    const size_t divisor = account.is_congested && context_.now >= buffer.unaffected_flow_end_time
                                ? kCongestedDecayDivisor
                                : kDecayDivisor;
     const size_t decay = std::min(packet.charge / divisor + 1, account.held_size);
-    SetHeldSize(port, account, std::min(account.held_size - decay, account.size));
+    SetHeldSize(port, buffer, account, std::min(account.held_size - decay, account.size));
     if (port.held_size <= limits_.stalled_hold_buffer_size) port.inherited_memory_limit = 0;
   }
 
@@ -289,7 +344,9 @@ class AdmissionLedger {
   size_t min_packet_count_ = std::max(
       limits_.ingress_buffer_size / limits_.host_mtu / kMinBufferDivisor, kExtraPacketCount);
   TimePoint decay_time_ = context_.now;
-  MemoryMap accounts_;
+  // Only the first used_index_count_ slots are initialized.
+  SlotMemory accounts_;
+  size_t used_index_count_ = 0;
   SentQueue confirmed_;
 };
 

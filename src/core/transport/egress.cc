@@ -15,11 +15,12 @@ constexpr size_t kLogReserveCount = 64;
 constexpr size_t kMaxSavedWindowCount = 4;
 // The bytes in use while a channel or a port has few packets.
 constexpr size_t kActiveChannelFootprint = 3 * kCacheLineSize;
-constexpr size_t kPortFootprint = 2 * kCacheLineSize;
+constexpr size_t kBufferFootprint = kCacheLineSize;
 
 Ack MakeAnswer(const DataHeader& header) {
   Ack ack;
   ack.host_port = header.host_port;
+  ack.traffic_class = header.traffic_class;
   ack.ingress_incarnation = header.ingress_incarnation;
   ack.egress_incarnation = header.egress_incarnation;
   return ack;
@@ -33,18 +34,21 @@ Egress::Egress(SwitchContext& context, RecordRouter& router)
       log_(*context.custody, context.counters),
       memory_({.max_blocks_per_chunk = 16, .largest_required_pool_block = 1 << 16}),
       ports_(context.custody->header().identity.host_port_count,
-             Port(context.limits.host_mtu, &sender_pool_)),
+             Port(Buffer(context.limits.host_mtu, &sender_pool_))),
       channels_(context.custody->header().identity.rack_count * ports_.size()),
-      active_(channels_.size()) {}
+      active_(channels_.size() * kTrafficClassCount) {}
 
-void Egress::PrefetchChannel(RackId source_rack, HostPortIndex port) {
-  if (port >= ports_.size()) return;
-  PrefetchObject(GetChannel(source_rack, port));
-  log_.PrefetchChannel(source_rack, port);
+void Egress::PrefetchChannel(EgressChannelKey key) {
+  if (key.port >= ports_.size()) return;
+  PrefetchObject(GetChannel(key));
+  log_.PrefetchChannel(key);
 }
 
 void Egress::PrefetchActiveChannels() const {
-  for (const Port& port : ports_) PrefetchBytes(&port, kPortFootprint);
+  for (const Port& port : ports_) {
+    PrefetchLine(&port);
+    PrefetchBytes(&port.buffers[kDefaultClass], kBufferFootprint);
+  }
   active_.PrefetchLiveObjects(kActiveChannelFootprint);
 }
 
@@ -60,9 +64,10 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
   if (ip_size != 0 && (ip_size < kMinIpv4HeaderSize || ip_size > context_.limits.host_mtu)) {
     return false;
   }
-  if (!CheckIncarnations(record.source_rack(), header)) return true;
+  const EgressChannelKey key{record.source_rack(), header.host_port, header.traffic_class};
+  if (!CheckIncarnations(key, header)) return true;
 
-  ActiveChannel& active = Activate(record.source_rack(), header.host_port);
+  ActiveChannel& active = Activate(key);
   if (active.arrival_count++ == 0 ||
       GetTimeBetween(active.newest_timestamp, header.timestamp) < kChannelTimestampRange / 2) {
     active.newest_timestamp = header.timestamp;
@@ -76,7 +81,9 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
   if (header.base > active.window.cumulative()) {
     if (active.channel->is_sealed) UnsealChannel(active, header.base);
     active.release_time = context_.now;
-    DiscardHeld(header.host_port, active.window.AdvanceBase(header.base));
+    // After a report of it, the flows of the abandoned packets may go on in another class.
+    log_.Resolve(key, header.base - 1, header.base - 1);
+    DiscardHeld(key, active.window.AdvanceBase(header.base));
   }
   if (header.is_ack_request) {
     if (header.is_recall) SealChannel(active, header);
@@ -89,21 +96,43 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
 
 // A channel belongs to one ingress incarnation. Incarnations have no order, so a new one proves
 // that it is newer by naming the owner, which it can only have learned from a refusal.
-bool Egress::CheckIncarnations(RackId source_rack, const DataHeader& header) {
-  Channel& channel = GetChannel(source_rack, header.host_port);
-  const bool is_for_this_tor = header.egress_incarnation == context_.incarnation;
-  if (is_for_this_tor && channel.owner == header.ingress_incarnation) return true;
-  if (is_for_this_tor && (channel.owner == 0 || channel.owner == header.replaced_owner)) {
-    return ChangeOwner(source_rack, header);
+bool Egress::CheckIncarnations(EgressChannelKey key, const DataHeader& header) {
+  const EgressChannelKey default_key{key.source_rack, key.port};
+  const Incarnation owner = GetChannel(default_key).owner;
+  const Incarnation sender = header.ingress_incarnation;
+  if (header.egress_incarnation != context_.incarnation ||
+      (owner != sender && owner != 0 && owner != header.replaced_owner)) {
+    SendRefusal(key.source_rack, header, owner);
+    return false;
   }
-  SendRefusal(source_rack, header, channel.owner);
-  return false;
+  if (owner != sender) {
+    const uint64_t base = key.traffic_class == kDefaultClass ? header.base : 1;
+    if (!ChangeOwner(default_key, sender, base)) return false;
+    if (owner != 0) RetireOwner(key);
+  }
+  return GetChannel(key).owner == sender || ChangeOwner(key, sender, header.base);
 }
 
-// Returns false, and changes nothing, if the log has no space for a returning owner's window.
-bool Egress::ChangeOwner(RackId source_rack, const DataHeader& header) {
-  Channel& channel = GetChannel(source_rack, header.host_port);
-  SavedWindow next{header.ingress_incarnation, header.base, {}};
+// The new owner may send a flow in another class, so no earlier packet may remain in any queue.
+void Egress::RetireOwner(EgressChannelKey key) {
+  context_.counters.channel_takeovers.Add();
+  bool has_queued_packets = false;
+  channels_.ForEachClass(key.source_rack * ports_.size() + key.port, [&](Channel& channel) {
+    has_queued_packets |= channel.queued_count > 0;
+    if (ActiveChannel* active = channel.active) {
+      DiscardHeld(active->key, active->window.TakeHeldPackets());
+    }
+  });
+  Port& port = ports_[key.port];
+  while (has_queued_packets && port.waiting_classes != 0) {
+    port.first_packets.PushBack(port.PopScheduledPacket(context_.classes.minimum_shares));
+  }
+}
+
+// Returns false, and changes nothing, if the log has no space for the channel or its saved window.
+bool Egress::ChangeOwner(EgressChannelKey key, Incarnation owner, uint64_t base) {
+  Channel& channel = GetChannel(key);
+  SavedWindow next{owner, base, {}};
   if (channel.owner != 0) {
     std::vector<SavedWindow>& windows = saved_windows_[&channel];
     const auto saved = std::ranges::find(windows, next.owner, &SavedWindow::owner);
@@ -115,32 +144,30 @@ bool Egress::ChangeOwner(RackId source_rack, const DataHeader& header) {
     if (windows.size() == kMaxSavedWindowCount) windows.erase(windows.begin());
     windows.push_back({channel.owner, channel.GetWritableBegin(), {}});
     if (channel.active != nullptr) windows.back().released = channel.active->window.ListReleased();
-    context_.counters.channel_takeovers.Add();
+  } else if (!log_.ReserveChannel(CountPackets() + spare_log_count_)) {
+    return false;
   }
   if (channel.queued_count > 0) {
-    replaced_cumulatives_[{header.host_port, channel.owner}] = channel.GetWritableBegin();
+    replaced_cumulatives_[{key.port, key.traffic_class, channel.owner}] =
+        channel.GetWritableBegin();
   }
   channel.owner = next.owner;
   channel.is_sealed = 0;
-  channel.cumulative = std::max(next.cumulative, header.base);
+  channel.cumulative = std::max(next.cumulative, base);
   channel.newest_timestamp.reset();
   if (ActiveChannel* active = channel.active) {
-    DiscardHeld(header.host_port, active->window.AdvanceBase(UINT64_MAX));
+    DiscardHeld(key, active->window.AdvanceBase(UINT64_MAX));
     active->window.Restart(channel.cumulative);
     active->arrival_count = active->queue_delay_sum = 0;
   }
-  log_.SetOwner(source_rack, header.host_port, channel.owner, channel.cumulative);
+  log_.SetOwner(key, channel.owner, channel.cumulative);
   for (const auto& [sequence, is_resolved] : next.released) {
     if (sequence < channel.cumulative) continue;
-    Resequencer& window = Activate(source_rack, header.host_port).window;
+    Resequencer& window = Activate(key).window;
     window.RestoreReleased(sequence);
     if (!is_resolved) continue;
     window.MarkResolved(sequence);
-    FrameEntry frame{};
-    frame.source_rack = source_rack;
-    frame.cumulative = channel.cumulative;
-    frame.distance = sequence - channel.cumulative;
-    log_.Resolve(header.host_port, frame);
+    log_.Resolve(key, channel.cumulative, sequence);
   }
   return true;
 }
@@ -166,12 +193,12 @@ void Egress::ReportUnknownPort(RackId source_rack, const DataHeader& header) {
   SendAck(source_rack, report);
 }
 
-Egress::ActiveChannel& Egress::Activate(RackId source_rack, HostPortIndex port) {
-  Channel& channel = GetChannel(source_rack, port);
+Egress::ActiveChannel& Egress::Activate(EgressChannelKey key) {
+  Channel& channel = GetChannel(key);
   if (channel.active == nullptr) {
-    channel.active = active_.Create(channel, source_rack, port, &memory_);
+    channel.active = active_.Create(channel, key, &memory_);
     active_.PrefetchNextSlot(kActiveChannelFootprint);
-    ++ports_[port].active_channel_count;
+    ++GetBuffer(key).active_channel_count;
   }
   return *channel.active;
 }
@@ -213,15 +240,14 @@ bool Egress::ReserveLogSpace() {
 void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage) {
   const DataHeader& header = data.header;
   auto& discarded = context_.counters.discarded;
-  Port& port = ports_[header.host_port];
   if (active.window.IsDuplicate(header.sequence)) return discarded[DiscardReason::kDuplicate].Add();
-  if (!port.is_connected || active.channel->is_sealed)
+  if (!ports_[header.host_port].is_connected || active.channel->is_sealed)
     return discarded[DiscardReason::kHostDisconnected].Add();
   const bool is_ready =
       active.window.IsReady(header.sequence, header.predecessor, header.is_fragment) ||
       context_.config.settings.unsafe_disable_ordering;
   // Held copies may fill the buffer, so it always admits one packet of each channel that is ready.
-  const bool is_buffer_full = port.packet_count >= context_.limits.egress_buffer &&
+  const bool is_buffer_full = GetBuffer(active.key).packet_count >= context_.limits.egress_buffer &&
                               !(is_ready && active.channel->queued_count == 0);
   if (is_buffer_full || (header.sequence != active.window.cumulative() && !ReserveLogSpace())) {
     return discarded[DiscardReason::kEgressFull].Add();
@@ -234,10 +260,11 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* s
   packet->flow_hash = header.flow_hash;
   packet->is_fragment = header.is_fragment;
   if (packet->ip_size > 0) packet->sender = FindSender(context_.config.addresses, data.ip_packet);
-  packet->source_rack = active.source_rack;
+  packet->source_rack = active.key.source_rack;
+  packet->traffic_class = active.key.traffic_class;
   packet->owner = header.ingress_incarnation;
   packet->queue_time = context_.now;
-  ++port.packet_count;
+  AddPacketCount(active.key, 1);
   if (is_ready) {
     active.window.MarkReleased(header.sequence);
     Enqueue(active, packet);
@@ -250,17 +277,18 @@ void Egress::Enqueue(ActiveChannel& active, Packet* packet) {
   packet->ready_time = active.release_time = std::max(packet->ready_time, active.release_time);
   // A placeholder has nothing for the host.
   if (packet->ip_size == 0) {
-    log_.Resolve(active.port, DescribeFrame(active.port, *packet));
+    log_.Resolve(active.key, active.window.cumulative(), packet->sequence);
     active.window.MarkResolved(packet->sequence);
-    --ports_[active.port].packet_count;
+    AddPacketCount(active.key, -1);
     return context_.pool.Release(packet);
   }
   ++active.channel->queued_count;
-  ports_[active.port].queue.Push(packet);
+  GetBuffer(active.key).queue.Push(packet);
+  ports_[active.key.port].waiting_classes |= GetClassBit(active.key.traffic_class);
 }
 
-void Egress::DiscardHeld(HostPortIndex port, PacketQueue packets) {
-  ports_[port].packet_count -= packets.size();
+void Egress::DiscardHeld(EgressChannelKey key, PacketQueue packets) {
+  AddPacketCount(key, -std::ssize(packets));
   packets.Drain([&](Packet* packet) { context_.Discard(packet, DiscardReason::kAbandoned); });
 }
 
@@ -270,35 +298,49 @@ void Egress::ReleasePackets() {
     active.window.TakeReadyPackets().Drain([&](Packet* packet) {
       context_.counters.resequenced.Add();
       context_.counters.resequencing_wait.Record(context_.now - packet->queue_time);
-      context_.waits.ReportEgressWait(WaitKind::kResequencing, *packet, active.port, context_.now);
+      context_.waits.ReportEgressWait(WaitKind::kResequencing, *packet, active.key.port,
+                                      context_.now);
       packet->queue_time = context_.now;
       Enqueue(active, packet);
     });
   });
 }
 
+Packet* Egress::Port::PopScheduledPacket(const MinimumShares& shares) {
+  const TrafficClass traffic_class = scheduler.Select(waiting_classes);
+  SenderQueue& queue = buffers[traffic_class].queue;
+  Packet* packet = queue.Pop();
+  scheduler.Charge(traffic_class, packet->ip_size, waiting_classes, shares);
+  if (queue.empty()) waiting_classes &= ~GetClassBit(traffic_class);
+  return packet;
+}
+
 Packet* Egress::PopPacket(HostPortIndex port) {
   while (HasPackets(port)) {
-    Packet* packet = ports_[port].queue.Pop();
+    Port& state = ports_[port];
+    Packet* packet = state.first_packets.empty()
+                         ? state.PopScheduledPacket(context_.classes.minimum_shares)
+                         : state.first_packets.PopFront();
     PrefetchLine(packet->buffer);
     if (!DiscardIfAbandoned(port, packet)) return packet;
   }
   return nullptr;
 }
 
-uint64_t Egress::GetReplacedCumulative(HostPortIndex port, Incarnation owner) const {
-  const auto entry = replaced_cumulatives_.find({port, owner});
+uint64_t Egress::GetReplacedCumulative(EgressChannelKey key, Incarnation owner) const {
+  const auto entry = replaced_cumulatives_.find({key.port, key.traffic_class, owner});
   return entry == replaced_cumulatives_.end() ? 0 : entry->second;
 }
 
 bool Egress::DiscardIfAbandoned(HostPortIndex port, Packet* packet) {
-  Channel& channel = GetChannel(packet->source_rack, port);
+  const EgressChannelKey key = GetKey(port, *packet);
+  Channel& channel = GetChannel(key);
   const uint64_t cumulative = packet->owner == channel.owner
                                   ? channel.GetWritableBegin()
-                                  : GetReplacedCumulative(port, packet->owner);
+                                  : GetReplacedCumulative(key, packet->owner);
   if (packet->sequence >= cumulative) return false;
   --channel.queued_count;
-  --ports_[port].packet_count;
+  AddPacketCount(key, -1);
   context_.Discard(packet, DiscardReason::kAbandoned);
   return true;
 }
@@ -307,9 +349,10 @@ FrameEntry Egress::DescribeFrame(HostPortIndex port, const Packet& packet) {
   FrameEntry frame{.size = packet.output_size};
   if (packet.owner == 0) return frame;
   frame.is_packet = 1;
-  const Channel& channel = GetChannel(packet.source_rack, port);
+  const Channel& channel = GetChannel(GetKey(port, packet));
   if (packet.owner != channel.owner) return frame;
   frame.source_rack = packet.source_rack;
+  frame.traffic_class = packet.traffic_class;
   frame.cumulative = std::min(channel.GetCumulative(), packet.sequence);
   frame.distance = packet.sequence - frame.cumulative;
   return frame;
@@ -324,7 +367,8 @@ void Egress::ResolveInSavedWindow(const Channel& channel, const Packet& packet) 
 
 void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
   context_.waits.ReportEgressWait(WaitKind::kDestinationLink, *packet, port, context_.now);
-  Channel& channel = GetChannel(packet->source_rack, port);
+  const EgressChannelKey key = GetKey(port, *packet);
+  Channel& channel = GetChannel(key);
   if (channel.active != nullptr && packet->owner == channel.owner) {
     channel.active->window.MarkResolved(packet->sequence);
     RecordChange(*channel.active);
@@ -332,9 +376,10 @@ void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
     ResolveInSavedWindow(channel, *packet);
   }
   --channel.queued_count;
-  --ports_[port].packet_count;
+  AddPacketCount(key, -1);
   ++ports_[port].progress_count;
   ++ports_[port].write_count;
+  context_.counters.host_classes[port][key.traffic_class].received.Record(packet->ip_size);
   context_.pool.Release(packet);
 }
 
@@ -352,7 +397,7 @@ TimePoint Egress::SendAcks() {
     if (active.ack_time != kNever || !active.window.empty()) return;
     active.channel->cumulative = active.window.cumulative();
     active.channel->active = nullptr;
-    --ports_[active.port].active_channel_count;
+    --GetBuffer(active.key).active_channel_count;
     active_.Destroy(&active);
   });
   return ack_deadline_;
@@ -360,16 +405,19 @@ TimePoint Egress::SendAcks() {
 
 // An equal share, plus whatever the port's channels leave unused: most send a packet or two, and
 // must not hold an elephant down to their size.
-uint32_t Egress::GetGrant(const Port& port) const {
-  if (!port.is_connected) return 0;
+uint32_t Egress::GetGrant(EgressChannelKey key) {
+  if (!ports_[key.port].is_connected) return 0;
+  const Buffer& buffer = GetBuffer(key);
   const size_t total = context_.limits.egress_grant;
-  return std::max(total / port.active_channel_count, total - std::min(total, port.packet_count));
+  return std::max(total / buffer.active_channel_count,
+                  total - std::min(total, buffer.packet_count));
 }
 
 void Egress::SendReport(ActiveChannel& active) {
-  const Port& port = ports_[active.port];
+  const Port& port = ports_[active.key.port];
   Ack ack;
-  ack.host_port = active.port;
+  ack.host_port = active.key.port;
+  ack.traffic_class = active.key.traffic_class;
   ack.ingress_incarnation = active.channel->owner;
   ack.egress_incarnation = context_.incarnation;
   ack.is_sealed = active.channel->is_sealed;
@@ -378,11 +426,11 @@ void Egress::SendReport(ActiveChannel& active) {
   ack.progress_count = port.progress_count;
   if (!ack.is_host_connected) {
     ack.write_count = port.write_count;
-    ack.connection_count = context_.counters.host_ports[active.port].connection_count.Get();
+    ack.connection_count = context_.counters.host_ports[active.key.port].connection_count.Get();
   }
   ack.max_lag = std::chrono::floor<ChannelTicks>(std::exchange(active.max_lag, {}));
   ack.host_mtu = context_.limits.host_mtu;
-  ack.grant = GetGrant(port);
+  ack.grant = GetGrant(active.key);
   ack.has_overload_mark = std::exchange(active.has_overload_mark, false);
   ack.arrival_count = std::exchange(active.arrival_count, 0);
   if (ack.arrival_count > 0) {
@@ -393,7 +441,7 @@ void Egress::SendReport(ActiveChannel& active) {
   active.window.FillReport(ack);
   active.change_count = 0;
   active.ack_time = kNever;
-  SendAck(active.source_rack, ack);
+  SendAck(active.key.source_rack, ack);
 }
 
 void Egress::SendAck(RackId destination, const Ack& ack) {
@@ -404,18 +452,19 @@ void Egress::SendAck(RackId destination, const Ack& ack) {
 }
 
 void Egress::EndPeriod() {
-  std::erase_if(replaced_cumulatives_,
-                [&](const auto& entry) { return ports_[entry.first.first].packet_count == 0; });
+  std::erase_if(replaced_cumulatives_, [&](const auto& entry) {
+    return ports_[std::get<0>(entry.first)].packet_count == 0;
+  });
   log_.Reserve(CountPackets() + spare_log_count_);
   active_.ForEach([&](ActiveChannel& active) {
     if (!active.window.has_held_packets()) return;
     // What a crashed owner left behind can never become ready. Probes can be stale, but discarding
     // a copy is always safe.
-    const Incarnation advertised = router_.GetIncarnation(active.source_rack);
+    const Incarnation advertised = router_.GetIncarnation(active.key.source_rack);
     const bool has_restarted = advertised != 0 && advertised != active.channel->owner;
     if (context_.now - active.arrival_time >
         (has_restarted ? context_.limits.dead_interval : context_.limits.give_up_timeout)) {
-      DiscardHeld(active.port, active.window.TakeHeldPackets());
+      DiscardHeld(active.key, active.window.TakeHeldPackets());
     }
   });
 }

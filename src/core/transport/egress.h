@@ -13,6 +13,10 @@ namespace suvi {
 // The egress half of a ToR: it restores each flow's order, queues packets for the host ports, and
 // reports what has arrived. It never gives a packet up: a copy that it discards stays unresolved.
 //
+// Each class of a host port has its own buffer and queue, and a ClassScheduler chooses among them.
+// The default class's channel decides which ingress incarnation owns all classes of its rack and
+// port, so that one takeover ends the previous owner's traffic in all of them.
+//
 // A channel lasts as long as the ToR's incarnation, even if the configuration loses its rack or its
 // host port. Either can return while the ingress ToR still resends what was delivered here.
 class Egress {
@@ -26,7 +30,7 @@ class Egress {
   // If the record is the output of `storage`, a reference to that packet replaces a copy.
   bool HandleRecord(RoutedRecord record, Packet* storage = nullptr);
   // For a record that HandleRecord will take soon, and for what most batches touch.
-  void PrefetchChannel(RackId source_rack, HostPortIndex port);
+  void PrefetchChannel(EgressChannelKey key);
   void PrefetchActiveChannels() const;
   // Moves held packets whose predecessors have arrived to the host ports' queues.
   void ReleasePackets();
@@ -49,7 +53,9 @@ class Egress {
     ports_[port].write_count = context_.counters.host_ports[port].tx_frames.Get();
   }
   void SetHostBlocked(HostPortIndex port, bool is_blocked) { ports_[port].is_blocked = is_blocked; }
-  [[nodiscard]] bool HasPackets(HostPortIndex port) const { return !ports_[port].queue.empty(); }
+  [[nodiscard]] bool HasPackets(HostPortIndex port) const {
+    return ports_[port].waiting_classes != 0 || !ports_[port].first_packets.empty();
+  }
   [[nodiscard]] size_t GetPacketCount(HostPortIndex port) const {
     return ports_[port].packet_count;
   }
@@ -68,7 +74,8 @@ class Egress {
   void Restore(const WriteProgress& write_progress);
   template <typename Visitor>
   void ForEachQueuedPacket(HostPortIndex port, Visitor visit) const {
-    ports_[port].queue.ForEach(visit);
+    ports_[port].first_packets.ForEach(visit);
+    for (const Buffer& buffer : ports_[port].buffers) buffer.queue.ForEach(visit);
   }
 
  private:
@@ -96,16 +103,14 @@ class Egress {
 
   // The state of a channel that has unresolved packets or owes an acknowledgment.
   struct ActiveChannel {
-    ActiveChannel(Channel& idle_channel, RackId rack, HostPortIndex host_port,
+    ActiveChannel(Channel& idle_channel, EgressChannelKey channel_key,
                   std::pmr::memory_resource* window_memory)
         : channel(&idle_channel),
-          source_rack(rack),
-          port(host_port),
+          key(channel_key),
           window(idle_channel.cumulative, window_memory) {}
 
     Channel* channel;
-    RackId source_rack;
-    HostPortIndex port;
+    EgressChannelKey key;
     bool has_new_arrivals = false;
     // Since the last acknowledgment.
     bool has_overload_mark = false;
@@ -129,39 +134,65 @@ class Egress {
     std::map<uint64_t, bool> released;
   };
 
-  struct Port {
-    Port(size_t host_mtu, SenderQueue::SenderPool* pool) : queue(host_mtu, pool) {}
+  // One class of a host port.
+  struct Buffer {
+    Buffer(size_t host_mtu, SenderQueue::SenderPool* pool) : queue(host_mtu, pool) {}
 
-    bool is_connected = false;
-    bool is_blocked = false;
     // Held, queued and being written.
     size_t packet_count = 0;
     size_t active_channel_count = 0;
-    uint32_t progress_count = 0;
-    uint32_t write_count = 0;
     SenderQueue queue;
   };
 
-  Channel& GetChannel(RackId source_rack, HostPortIndex port) {
-    return channels_[source_rack * ports_.size() + port];
+  struct Port {
+    explicit Port(const Buffer& empty) : buffers{empty, empty, empty, empty} {}
+
+    // waiting_classes must not be empty.
+    Packet* PopScheduledPacket(const MinimumShares& shares);
+
+    bool is_connected = false;
+    bool is_blocked = false;
+    // Those whose queue has packets.
+    ClassSet waiting_classes = 0;
+    uint32_t progress_count = 0;
+    uint32_t write_count = 0;
+    // The sum over `buffers`.
+    uint32_t packet_count = 0;
+    ClassScheduler scheduler;
+    // Were queued at a takeover, and precede the queues.
+    PacketQueue first_packets;
+    PerClass<Buffer> buffers;
+  };
+
+  static EgressChannelKey GetKey(HostPortIndex port, const Packet& packet) {
+    return {packet.source_rack, port, packet.traffic_class};
+  }
+  Channel& GetChannel(EgressChannelKey key) {
+    return channels_.GetElement(key.traffic_class, key.source_rack * ports_.size() + key.port);
+  }
+  Buffer& GetBuffer(EgressChannelKey key) { return ports_[key.port].buffers[key.traffic_class]; }
+  void AddPacketCount(EgressChannelKey key, ptrdiff_t count) {
+    GetBuffer(key).packet_count += count;
+    ports_[key.port].packet_count += count;
   }
   [[nodiscard]] size_t CountPackets() const;
-  [[nodiscard]] uint64_t GetReplacedCumulative(HostPortIndex port, Incarnation owner) const;
+  [[nodiscard]] uint64_t GetReplacedCumulative(EgressChannelKey key, Incarnation owner) const;
   bool ReserveLogSpace();
-  bool CheckIncarnations(RackId source_rack, const DataHeader& header);
-  bool ChangeOwner(RackId source_rack, const DataHeader& header);
+  bool CheckIncarnations(EgressChannelKey key, const DataHeader& header);
+  bool ChangeOwner(EgressChannelKey key, Incarnation owner, uint64_t base);
+  void RetireOwner(EgressChannelKey key);
   void ResolveInSavedWindow(const Channel& channel, const Packet& packet);
   void SendRefusal(RackId source_rack, const DataHeader& header, Incarnation owner);
   void ReportUnknownPort(RackId source_rack, const DataHeader& header);
-  ActiveChannel& Activate(RackId source_rack, HostPortIndex port);
+  ActiveChannel& Activate(EgressChannelKey key);
   void SealChannel(ActiveChannel& active, const DataHeader& recall);
   void UnsealChannel(ActiveChannel& active, uint64_t base);
   void MeasureLag(ActiveChannel& active, const DataHeader& header);
   void HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage);
   void Enqueue(ActiveChannel& active, Packet* packet);
-  void DiscardHeld(HostPortIndex port, PacketQueue packets);
+  void DiscardHeld(EgressChannelKey key, PacketQueue packets);
   void RecordChange(ActiveChannel& active);
-  [[nodiscard]] uint32_t GetGrant(const Port& port) const;
+  uint32_t GetGrant(EgressChannelKey key);
   void SendReport(ActiveChannel& active);
   void SendAck(RackId destination, const Ack& ack);
 
@@ -174,10 +205,10 @@ class Egress {
   std::pmr::unsynchronized_pool_resource memory_;
   SenderQueue::SenderPool sender_pool_;
   std::vector<Port> ports_;
-  std::vector<Channel> channels_;
-  // By host port and owner: the last cumulative sequence of an owner that was replaced while its
-  // packets waited for the host.
-  std::map<std::pair<HostPortIndex, Incarnation>, uint64_t> replaced_cumulatives_;
+  ClassTable<Channel> channels_;
+  // By host port, class and owner: the last cumulative sequence of an owner that was replaced while
+  // its packets waited for the host.
+  std::map<std::tuple<HostPortIndex, TrafficClass, Incarnation>, uint64_t> replaced_cumulatives_;
   ObjectPool<ActiveChannel> active_;
   TimePoint ack_deadline_ = kNever;
   // Oldest first.

@@ -8,12 +8,11 @@ void Egress::Restore(const WriteProgress& write_progress) {
   log_.FinishInterruptedWrite(write_progress);
   for (const DeliveryRecord& record : log_.ListRecords()) {
     if (record.bits == 0) {
-      GetChannel(record.source_rack, record.port) = {
+      GetChannel(record.key()) = {
           .cumulative = record.sequence, .owner = record.owner, .is_sealed = record.is_sealed};
     }
     for (uint64_t bits = record.bits; bits != 0; bits &= bits - 1) {
-      Activate(record.source_rack, record.port)
-          .window.RestoreResolved(record.sequence + std::countr_zero(bits));
+      Activate(record.key()).window.RestoreResolved(record.sequence + std::countr_zero(bits));
     }
   }
   // A count that an earlier process reported would deny a host's progress since then.
@@ -28,7 +27,7 @@ void Egress::Restore(const WriteProgress& write_progress) {
 // ToR can send them elsewhere. Only a successor recalls packets, and its own sequences begin a
 // whole window above theirs, so the first of those ends the seal.
 void Egress::SealChannel(ActiveChannel& active, const DataHeader& recall) {
-  if (active.channel->is_sealed || ports_[active.port].is_connected ||
+  if (active.channel->is_sealed || ports_[active.key.port].is_connected ||
       recall.sequence < active.window.cumulative()) {
     return;
   }
@@ -36,13 +35,13 @@ void Egress::SealChannel(ActiveChannel& active, const DataHeader& recall) {
   Ack report;
   active.window.FillReport(report);
   if (report.run_count == Ack::kMaxRunCount) return;
-  log_.Seal(active.source_rack, active.port, active.window.cumulative());
+  log_.Seal(active.key, active.window.cumulative());
   active.channel->is_sealed = 1;
 }
 
 void Egress::UnsealChannel(ActiveChannel& active, uint64_t base) {
   if (base < active.channel->GetWritableBegin()) return;
-  log_.SetOwner(active.source_rack, active.port, active.channel->owner, base);
+  log_.SetOwner(active.key, active.channel->owner, base);
   active.channel->is_sealed = 0;
 }
 

@@ -17,19 +17,21 @@ Ingress::Ingress(SwitchContext& context, RecordRouter& router)
       router_(router),
       ledger_(context),
       destinations_(context.config.addresses.host_count()),
+      unsettled_classes_(destinations_.size()),
       paths_(context.config.addresses.rack_count(),
              Rack(context.limits, common_window_, common_reorder_window_)),
-      channels_(destinations_.size()) {}
+      channels_(destinations_.size() * kTrafficClassCount) {}
 
-bool Ingress::HasCapacity(HostPortIndex source_port, HostLocation destination) {
+bool Ingress::HasCapacity(HostPortIndex source_port, ChannelKey key) {
   EnqueueAcceptedPackets();
-  const IngressChannel* channel = GetDestination(destination).channel;
-  return channel == nullptr ? ledger_.HasCapacity(source_port)
-                            : ledger_.HasCapacity(source_port, channel->accounts()[source_port]);
+  const IngressChannel* channel = GetDestination(key).channel;
+  return channel == nullptr ? ledger_.HasCapacity(source_port, key.traffic_class)
+                            : ledger_.HasCapacity(source_port, key.traffic_class,
+                                                  channel->accounts()[source_port]);
 }
 
 void Ingress::AcceptPacket(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
-                           HostLocation destination) {
+                           HostLocation destination, TrafficClass traffic_class) {
   const size_t size = ip_packet.bytes().size();
   Packet* packet = context_.pool.AttachSlot(context_.custody->AllocatePacketSlot(size), size);
   std::memcpy(packet->ip_packet(), ip_packet.bytes().data(), size);
@@ -38,21 +40,25 @@ void Ingress::AcceptPacket(HostPortIndex source_port, Ipv4Packet ip_packet, uint
   packet->is_fragment = ip_packet.is_fragment();
   packet->source_port = source_port;
   packet->destination = destination;
+  packet->traffic_class = traffic_class;
   packet->sender = context_.config.addresses.GetHostIndex({context_.config.id, source_port});
   CommitAcceptance(*context_.custody, *packet);
   ledger_.ChargePort(*packet);
   accepted_.PushBack(packet);
-  PrefetchChannel(destination);
+  PrefetchChannel({destination, traffic_class});
   router_.PrefetchRoute(destination.rack, flow_hash);
 }
 
-IngressChannel& Ingress::GetChannel(HostLocation destination) {
-  auto& [identity, channel] = GetDestination(destination);
+IngressChannel& Ingress::GetChannel(ChannelKey key) {
+  auto& [identity, channel] = GetDestination(key);
   if (channel == nullptr) {
+    identity.next_sequence = std::max(identity.next_sequence, first_sequence_);
     channel = channels_.Create(IngressChannel::Environment{context_, router_, ledger_, sender_pool_,
                                                            drop_budget_, stalls_},
-                               destination, identity, paths_[destination.rack],
-                               ledger_.GetAccounts(channels_.GetNextIndex()));
+                               key, identity, paths_[key.host.rack],
+                               ledger_.GetAccounts(channels_.GetNextIndex()),
+                               unsettled_classes_[GetHostIndex(key.host)]);
+    TrackClassOrder(*channel);
     channels_.PrefetchNextSlot(kNewChannelFootprint);
     PrefetchElements(ledger_.GetAccounts(channels_.GetNextIndex()));
   }
@@ -61,16 +67,16 @@ IngressChannel& Ingress::GetChannel(HostLocation destination) {
 
 void Ingress::EnqueueAcceptedPackets() {
   accepted_.Drain([&](Packet* packet) {
-    IngressChannel& channel = GetChannel(packet->destination);
+    IngressChannel& channel = ChooseChannel(*packet);
     channel.Enqueue(packet);
-    if (!channel.is_scheduled) Schedule(channel);
+    if (!channel.is_scheduled || channel.HasSiblingWork()) Schedule(channel);
   });
 }
 
-void Ingress::PrefetchChannel(HostLocation destination) {
-  if (destination.port >= context_.config.addresses.GetHostCount(destination.rack)) return;
-  PrefetchObject(GetDestination(destination));
-  PrefetchObject(paths_[destination.rack]);
+void Ingress::PrefetchChannel(ChannelKey key) {
+  if (key.host.port >= context_.config.addresses.GetHostCount(key.host.rack)) return;
+  PrefetchObject(GetDestination(key));
+  PrefetchObject(paths_[key.host.rack]);
 }
 
 void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
@@ -79,7 +85,8 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
     return;
   }
   Rack& path = paths_[source_rack];
-  const auto& [identity, channel] = GetDestination({source_rack, ack.host_port});
+  const ChannelKey key{{source_rack, ack.host_port}, ack.traffic_class};
+  const auto& [identity, channel] = GetDestination(key);
   if (ack.kind == AckKind::kReport) {
     // Without an echo, a report can be of any age.
     if (ack.arrival_count > 0 && ack.egress_incarnation == identity.target) {
@@ -96,7 +103,7 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
     path.reorder_window.RecordLag(ack.max_lag, path.delay, context_.now);
   // The channel of RequestAnswer is gone by the time of its refusal.
   if (ack.kind != AckKind::kReport) {
-    GetChannel({source_rack, ack.host_port});
+    GetChannel(key);
     // A refusal has no echo, and each channel needs its own.
     path.request_budget.RecordEcho(context_.now);
   }
@@ -105,16 +112,18 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
     if (ack.is_sealed || identity.is_recalling) HandleRecallReport(*channel, ack);
     Schedule(*channel);
   }
+  SettleChannel(key, ack);
   if (!path.deferred_ports.empty()) ResumeDeferredRequests(source_rack);
 }
 
 void Ingress::ResumeDeferredRequests(RackId rack) {
   std::erase_if(paths_[rack].deferred_ports, [&](HostPortIndex port) {
-    IngressChannel* channel = GetDestination({rack, port}).channel;
-    if (channel == nullptr) return true;
-    if (!channel->ResumeRequest()) return false;
-    Schedule(*channel);
-    return true;
+    bool has_resumed_all = true;
+    ForEachChannelTo(HostLocation{rack, port}, [&](IngressChannel& channel) {
+      if (channel.ResumeRequest()) return Schedule(channel);
+      has_resumed_all = false;
+    });
+    return has_resumed_all;
   });
 }
 
@@ -138,7 +147,7 @@ void Ingress::UpdatePaths() {
     Rack& path = paths_[rack];
     const bool was_trusted = path.is_trusted();
     if (path.RecordRoute(router_.GetRouteStatus(rack), router_.GetIncarnation(rack), context_.now))
-      RequestAnswer(rack);
+      RequestAnswer({{static_cast<RackId>(rack), 0}});
     const bool has_lost_trust = was_trusted && !path.is_trusted();
     if (!std::exchange(path.has_unused_answer, false) && !has_lost_trust) continue;
     ForEachChannelTo(rack, [&](IngressChannel& channel) {
@@ -153,12 +162,12 @@ void Ingress::EndPeriod() {
   for (size_t count = 0; count < kPolledRacksPerPeriod; ++count) {
     polled_rack_ = (polled_rack_ + 1) % paths_.size();
     if (paths_[polled_rack_].PollRequest(context_.now, context_.limits))
-      RequestAnswer(polled_rack_);
+      RequestAnswer({{static_cast<RackId>(polled_rack_), 0}});
   }
 }
 
-void Ingress::RequestAnswer(RackId rack) {
-  IngressChannel& channel = GetChannel({rack, 0});
+void Ingress::RequestAnswer(ChannelKey key) {
+  IngressChannel& channel = GetChannel(key);
   channel.RequestAck();
   Schedule(channel);
   // RunTimers destroys the channel if it is idle.
@@ -188,20 +197,21 @@ void Ingress::Schedule(IngressChannel& channel) {
   Rack& rack = paths_[channel.destination().rack];
   if (!channel.is_scheduled && channel.IsReadyToSend()) {
     channel.is_scheduled = true;
-    (rack.waiting_channels.empty() ? ready_ : rack.waiting_channels).PushBack(&channel);
+    rack.waiting_channels.empty() ? MarkReady(&channel) : rack.waiting_channels.PushBack(&channel);
   }
+  if (channel.HasSiblingWork()) hosts_with_sibling_work_.insert(channel.destination());
   ResumeWaitingChannel(rack);
 }
 
 void Ingress::ResumeWaitingChannel(Rack& rack) {
   if (!rack.waiting_channels.empty() && rack.HasCapacity(context_.now))
-    ready_.PushBack(rack.waiting_channels.PopFront());
+    MarkReady(rack.waiting_channels.PopFront());
 }
 
 void Ingress::FinishSend(IngressChannel* channel, Rack& rack) {
-  if (!channel->FinishTurn()) return ready_.InsertAfter(nullptr, channel);
-  if (rack.waiting_channels.empty() && rack.HasCapacity(context_.now))
-    return ready_.PushBack(channel);
+  if (!channel->FinishTurn())
+    return ready_[channel->GetSchedulingClass()].InsertAfter(nullptr, channel);
+  if (rack.waiting_channels.empty() && rack.HasCapacity(context_.now)) return MarkReady(channel);
   channel->is_scheduled = channel->IsReadyToSend();
   if (channel->is_scheduled) rack.waiting_channels.PushBack(channel);
   Schedule(*channel);
@@ -218,7 +228,8 @@ void Ingress::RunTimers() {
     timer_deadlines_.SetDeadline(index, kNever);
     if (channel.is_scheduled) return;
     channel.SaveWindow();
-    GetDestination(channel.destination()).channel = nullptr;
+    GetDestination(channel.key()).channel = nullptr;
+    if (channel.class_order() != nullptr) ReleaseClassOrder(channel.destination());
     channels_.Destroy(&channel);
   });
 }
@@ -228,12 +239,23 @@ void Ingress::Poll() {
   ledger_.DecayServiceCounts();
   EnqueueAcceptedPackets();
   if (context_.now >= next_scan_time_) ScanCustody();
-  while (context_.now >= recall_deadline_) EndRecall(*recalling_hosts_.begin());
+  while (context_.now >= recall_deadline_) EndRecall(*recalling_channels_.begin());
   if (context_.now >= deadline_) RunTimers();
-  ChannelQueue blocked;
+  ServeSiblings();
+  PerClass<ChannelQueue> blocked;
+  // Sending can resume a channel of any class.
+  while (ready_count() > 0) {
+    for (TrafficClass index = 0; index < kTrafficClassCount; ++index)
+      SendClass(index, blocked[index]);
+  }
+  ready_ = blocked;
+}
+
+void Ingress::SendClass(TrafficClass scheduling_class, ChannelQueue& blocked) {
+  ChannelQueue& ready = ready_[scheduling_class];
   size_t overtaken_count = 0;
-  while (!ready_.empty()) {
-    IngressChannel* channel = ready_.PopFront();
+  while (!ready.empty()) {
+    IngressChannel* channel = ready.PopFront();
     Rack& rack = paths_[channel->destination().rack];
     if (!channel->IsReadyToSend()) {
       channel->is_scheduled = false;
@@ -241,7 +263,9 @@ void Ingress::Poll() {
     } else if (!rack.HasCapacity(context_.now)) {
       UpdateDeadline(*channel);
       rack.waiting_channels.InsertAfter(nullptr, channel);
-    } else if (router_.CanSend(channel->destination().rack)) {
+    } else if (channel->GetSchedulingClass() != scheduling_class) {
+      MarkReady(channel);
+    } else if (router_.CanSend(channel->destination().rack, scheduling_class)) {
       channel->Send();
       FinishSend(channel, rack);
       if (channel->destination().rack != context_.config.id) overtaken_count = blocked.size();
@@ -259,7 +283,6 @@ void Ingress::Poll() {
     channel->Send();
     UpdateDeadline(*channel);
   }
-  ready_ = blocked;
 }
 
 }  // namespace suvi

@@ -1,36 +1,47 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
+#include "base/class_table.h"
 #include "core/transport/deadline_table.h"
 #include "core/transport/ingress_channel.h"
 #include "core/wire/ipv4.h"
 
 namespace suvi {
 
-// The ingress half of a ToR: one channel for each destination host, served round-robin for as long
-// as the uplinks have room, so that queues stay here rather than in the fabric.
+// The ingress half of a ToR: one channel for each destination host and class. The channels of a
+// class take turns for as long as the uplinks have room for that class, so that queues stay here
+// rather than in the fabric. Each uplink divides its rate among the classes.
 class Ingress {
  public:
   Ingress(SwitchContext& context, RecordRouter& router);
 
   [[nodiscard]] const AdmissionLedger& ledger() const { return ledger_; }
   void SetPausable(HostPortIndex port, bool is_pausable) { ledger_.SetPausable(port, is_pausable); }
-  // Whether the account of `source_port` for `destination` has room.
-  bool HasCapacity(HostPortIndex source_port, HostLocation destination);
+  // Whether the account of `source_port` in the channel has room.
+  bool HasCapacity(HostPortIndex source_port, ChannelKey key);
   // Channels that could send if their next hops had room.
-  [[nodiscard]] size_t ready_count() const { return ready_.size(); }
+  [[nodiscard]] size_t ready_count(TrafficClass scheduling_class) const {
+    return ready_[scheduling_class].size();
+  }
+  [[nodiscard]] size_t ready_count() const {
+    size_t count = 0;
+    for (const ChannelQueue& channels : ready_) count += channels.size();
+    return count;
+  }
+  [[nodiscard]] bool has_sibling_work() const { return !hosts_with_sibling_work_.empty(); }
   [[nodiscard]] TimePoint deadline() const { return deadline_; }
 
   // Copies the packet into custody, and commits. The port's buffer and the memory must have room.
   void AcceptPacket(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
-                    HostLocation destination);
+                    HostLocation destination, TrafficClass traffic_class = kDefaultClass);
   void HandleAck(RackId source_rack, const Ack& ack);
   // Ends custody of the packets that HandleAck has found delivered. Poll also calls it.
   void CommitConfirmations() { ledger_.CommitConfirmations(); }
   // For an acknowledgment that HandleAck will take soon, and for what most batches touch.
-  void PrefetchChannel(HostLocation destination);
+  void PrefetchChannel(ChannelKey key);
   void PrefetchActiveChannels() const { channels_.PrefetchLiveObjects(6 * kCacheLineSize); }
   void HandleRouteChange();
   // Call before Poll if the route status or the incarnation of any rack may have changed.
@@ -66,32 +77,57 @@ class Ingress {
     ChannelQueue waiting_channels;
   };
 
-  Destination& GetDestination(HostLocation host) {
-    return destinations_[context_.config.addresses.GetHostIndex(host)];
+  [[nodiscard]] HostIndex GetHostIndex(HostLocation host) const {
+    return context_.config.addresses.GetHostIndex(host);
+  }
+  Destination& GetDestination(ChannelKey key) {
+    return destinations_.GetElement(key.traffic_class, GetHostIndex(key.host));
+  }
+  template <typename Visitor>
+  void ForEachChannelTo(HostLocation host, Visitor visit) {
+    destinations_.ForEachClass(GetHostIndex(host), [&](const Destination& destination) {
+      if (destination.channel != nullptr) visit(*destination.channel);
+    });
   }
   template <typename Visitor>
   void ForEachChannelTo(RackId rack, Visitor visit) {
     const size_t host_count = context_.config.addresses.GetHostCount(rack);
     for (size_t port = 0; port < host_count; ++port) {
-      IngressChannel* channel = GetDestination({rack, static_cast<HostPortIndex>(port)}).channel;
-      if (channel != nullptr) visit(*channel);
+      ForEachChannelTo(HostLocation{rack, static_cast<HostPortIndex>(port)}, visit);
     }
   }
   // Creates the channel if it is idle.
-  IngressChannel& GetChannel(HostLocation destination);
-  void RequestAnswer(RackId rack);
+  IngressChannel& GetChannel(ChannelKey key);
+  void RequestAnswer(ChannelKey key);
+
+  // These five are in ingress_classes.cc.
+  void TrackClassOrder(IngressChannel& new_channel);
+  void ReleaseClassOrder(HostLocation host);
+  // For a packet that is charged only to its port. May change its class.
+  IngressChannel& ChooseChannel(Packet& packet);
+  void ServeSiblings();
+  void SettleChannel(ChannelKey key, const Ack& ack);
+
   void RestorePacket(const PacketRecord& record, Slot slot);
   // The host to which a recall would give the sent `packet`; its destination if there is no other.
   [[nodiscard]] HostLocation FindRecallDestination(const Packet& packet) const;
   void BeginRecalls(const std::set<HostLocation>& pinned_destinations);
   void HandleRecallReport(IngressChannel& channel, const Ack& ack);
-  void EndRecall(HostLocation former_host);
+  // Puts recalled packets in front of all that `host` has not been sent.
+  void PrependPackets(HostLocation host, std::span<Packet* const> packets);
+  void SetAwaitsRecall(HostLocation host, bool awaits_recall);
+  void EndRecall(ChannelKey former_channel);
   // Call after anything that changes a channel.
   void Schedule(IngressChannel& channel);
   void UpdateDeadline(IngressChannel& channel);
   // Call whenever the rack's window may have room.
   void ResumeWaitingChannel(Rack& rack);
   void ResumeDeferredRequests(RackId rack);
+  void MarkReady(IngressChannel* channel) {
+    ready_[channel->GetSchedulingClass()].PushBack(channel);
+  }
+  // Empties the class's ready queue, and appends to `blocked` the channels without an uplink.
+  void SendClass(TrafficClass scheduling_class, ChannelQueue& blocked);
   void FinishSend(IngressChannel* channel, Rack& rack);
   void EnqueueAcceptedPackets();
   void RunTimers();
@@ -100,9 +136,13 @@ class Ingress {
   SwitchContext& context_;
   RecordRouter& router_;
   AdmissionLedger ledger_;
-  std::vector<Destination> destinations_;
-  // The destinations with ChannelIdentity::is_recalling, and with awaits_recall.
-  std::set<HostLocation> recalling_hosts_;
+  ClassTable<Destination> destinations_;
+  // See ingress_classes.cc. The first is by HostIndex.
+  std::vector<ClassSet> unsettled_classes_;
+  std::map<HostLocation, ClassOrder> class_orders_;
+  std::set<HostLocation> hosts_with_sibling_work_;
+  // Those with ChannelIdentity::is_recalling, and with awaits_recall.
+  std::set<ChannelKey> recalling_channels_;
   std::set<HostLocation> waiting_hosts_;
   TimePoint recall_deadline_ = kNever;
   // Of a channel that has not been used yet.
@@ -120,7 +160,8 @@ class Ingress {
   DeadlineTable timer_deadlines_;
   // Accepted packets that have yet to join their channels, whose state is being prefetched.
   PacketQueue accepted_;
-  ChannelQueue ready_;
+  // By scheduling class.
+  PerClass<ChannelQueue> ready_;
   // No channel's deadline is earlier.
   TimePoint deadline_ = kNever;
   // Of ScanCustody.

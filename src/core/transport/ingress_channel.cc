@@ -12,9 +12,9 @@ constexpr int kEcnRoundTrips = 4;
 
 }  // namespace
 
-IngressChannel::IngressChannel(const Environment& environment, HostLocation destination,
+IngressChannel::IngressChannel(const Environment& environment, ChannelKey key,
                                ChannelIdentity& identity, RackPath& path,
-                               std::span<Account> accounts)
+                               std::span<Account> accounts, ClassSet& unsettled_classes)
     : context_(environment.context),
       router_(environment.router),
       ledger_(environment.ledger),
@@ -22,7 +22,9 @@ IngressChannel::IngressChannel(const Environment& environment, HostLocation dest
       accounts_(accounts),
       identity_(identity),
       path_(path),
-      destination_(destination),
+      unsettled_classes_(unsettled_classes),
+      destination_(key.host),
+      traffic_class_(key.traffic_class),
       window_(context_.limits, path.delay, context_.config.settings.congestion_control),
       loss_timer_(context_, path.delay, path.reorder_window),
       give_up_timer_(context_.limits, environment.stalls, context_.now),
@@ -31,6 +33,8 @@ IngressChannel::IngressChannel(const Environment& environment, HostLocation dest
 }
 
 void IngressChannel::Enqueue(Packet* packet) {
+  if (queue_.empty()) requested_siblings_ = GetUnsettledSiblings();
+  if (queue_.empty() && unreceived_.empty()) has_backlog_ = false;
   if (IsIdle()) {
     give_up_timer_.Reset(context_.now);
     window_.DeferPause();
@@ -41,9 +45,9 @@ void IngressChannel::Enqueue(Packet* packet) {
   Account& account = accounts_[packet->source_port];
   AdmissionLedger::ChargeAccount(account, *packet);
   if (const size_t size = GetMaxHeldSize(account))
-    ledger_.Hold(packet->source_port, account, is_stalled(), size);
-  ++account.queued_count;
-  queue_.Push(packet);
+    ledger_.Hold(packet->source_port, traffic_class_, account, is_stalled(), size);
+  if (class_order_ == nullptr || class_order_->TryActivate(packet)) return PushPacket(packet);
+  ++waiting_count_;
 }
 
 // Apart from an outage, the hold buffer takes what a long path needs beyond the ingress buffer.
@@ -61,7 +65,7 @@ size_t IngressChannel::GetMaxHeldSize(const Account& account) const {
 
 void IngressChannel::HoldPackets() {
   for (size_t port = 0; port < accounts_.size(); ++port)
-    ledger_.Hold(port, accounts_[port], is_stalled());
+    ledger_.Hold(port, traffic_class_, accounts_[port], is_stalled());
 }
 
 TimePoint IngressChannel::GetSendTime() const {
@@ -102,10 +106,9 @@ bool IngressChannel::HasGrant() const {
 }
 
 bool IngressChannel::CanSendNewPacket() const {
-  if (identity_.awaits_recall) return false;
+  if (identity_.awaits_recall || GetUnsettledSiblings() != 0) return false;
   if (IsRackSilent()) {
-    return has_unused_answer_ && queue_.HasPacketQueuedBy(path_.answer_deadline) &&
-           router_.CanSend(destination_.rack);
+    return has_unused_answer_ && queue_.HasPacketQueuedBy(path_.answer_deadline) && CanUseUplink();
   }
   if (sent_.empty()) return true;
   // If the egress ToR has restarted, more packets for the old target would be lost too.
@@ -116,7 +119,9 @@ bool IngressChannel::CanSendNewPacket() const {
 
 TimePoint IngressChannel::GetProbeTime() const {
   const bool waits_for_report =
-      !sent_.empty() || (!queue_.empty() && (!give_up_timer_.CanSendToHost() || IsRackSilent()));
+      !sent_.empty() || waiting_count_ > 0 ||
+      (!queue_.empty() &&
+       (!give_up_timer_.CanSendToHost() || IsRackSilent() || GetUnsettledSiblings() != 0));
   return waits_for_report ? loss_timer_.probe_time() : kNever;
 }
 
@@ -198,7 +203,7 @@ void IngressChannel::ResendLostPackets() {
     ++thread_work_count.scanned_entries;
     if (packet->send_state != SendState::kLost) continue;
     if (window_.GetSendTime() > context_.now || !path_.HasCapacity(context_.now) ||
-        !router_.CanSend(destination_.rack)) {
+        !CanUseUplink()) {
       return;
     }
     packet->is_retransmitted = true;
@@ -211,6 +216,8 @@ void IngressChannel::ResendLostPackets() {
 
 DataHeader IngressChannel::MakeHeader() const {
   return {.host_port = destination_.port,
+          .traffic_class = traffic_class_,
+          .is_backlog = IsBacklog(),
           .ingress_incarnation = context_.incarnation,
           .egress_incarnation = identity_.target,
           .timestamp = context_.GetChannelTimestamp(),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/transport/admission_ledger.h"
+#include "core/transport/class_order.h"
 #include "core/transport/congestion_window.h"
 #include "core/transport/give_up_timer.h"
 #include "core/transport/loss_timer.h"
@@ -9,6 +10,13 @@
 #include "core/transport/sender_queue.h"
 
 namespace suvi {
+
+struct ChannelKey {
+  auto operator<=>(const ChannelKey&) const = default;
+
+  HostLocation host;
+  TrafficClass traffic_class = kDefaultClass;
+};
 
 // What the ingress ToR keeps of a channel for as long as it runs, idle or not.
 struct ChannelIdentity {
@@ -28,7 +36,7 @@ struct ChannelIdentity {
   TimePoint hold_end_time = TimePoint::min();
 };
 
-// The sending half of a channel, from this ToR to one destination host, while it has work.
+// The sending half of a channel, from this ToR to one host in one class, while it has work.
 //
 // It numbers each packet at its first transmission, names the packet's predecessor, and keeps it
 // until the egress ToR reports it resolved. LossTimer decides when it is resent, and GiveUpTimer
@@ -47,17 +55,27 @@ class IngressChannel {
     const GiveUpTimer::Stalls& stalls;
   };
 
-  IngressChannel(const Environment& environment, HostLocation destination,
-                 ChannelIdentity& identity, RackPath& path, std::span<Account> accounts);
+  IngressChannel(const Environment& environment, ChannelKey key, ChannelIdentity& identity,
+                 RackPath& path, std::span<Account> accounts, ClassSet& unsettled_classes);
 
   [[nodiscard]] HostLocation destination() const { return destination_; }
+  [[nodiscard]] TrafficClass traffic_class() const { return traffic_class_; }
+  [[nodiscard]] ChannelKey key() const { return {destination_, traffic_class_}; }
   // By source port.
   [[nodiscard]] std::span<const Account> accounts() const { return accounts_; }
-  [[nodiscard]] size_t queued_count() const { return queue_.size(); }
+  [[nodiscard]] size_t queued_count() const { return queue_.size() + waiting_count_; }
   [[nodiscard]] size_t sent_count() const { return sent_.size(); }
   [[nodiscard]] double window_size() const { return window_.size(); }
   [[nodiscard]] bool is_stalled() const { return give_up_timer_.state() != State::kFlowing; }
   [[nodiscard]] bool has_unused_answer() const { return has_unused_answer_; }
+  [[nodiscard]] uint64_t GetBase() const {
+    return sent_.empty() ? identity_.next_sequence : sent_.front()->sequence;
+  }
+  // The backlog of an outage yields to all other traffic on the links.
+  [[nodiscard]] bool IsBacklog() const { return has_backlog_ && IsDraining(); }
+  [[nodiscard]] TrafficClass GetSchedulingClass() const {
+    return IsBacklog() ? kBulkClass : traffic_class_;
+  }
   // Nothing but the identity needs to be kept.
   [[nodiscard]] bool IsIdle() const {
     return !has_packets() && give_up_timer_.state() != State::kExpired;
@@ -105,8 +123,20 @@ class IngressChannel {
   // Call after HandleAck. If `ack` proves that the sent packets will never be written, it removes
   // them, and returns them by sequence.
   std::vector<Packet*> TakeSealedPackets(const Ack& ack);
-  // Puts such packets in front of all queued ones.
-  void PrependPackets(std::span<Packet* const> packets);
+  // These two remove packets that have not been sent, and leave them charged only to their ports.
+  PacketQueue TakeQueuedPackets();
+  void DetachWaitingPacket(Packet& packet);
+
+  // See ingress_classes.cc. The order is null unless the channel has had a sibling.
+  [[nodiscard]] ClassOrder* class_order() const { return class_order_; }
+  void SetClassOrder(ClassOrder* order);
+  // For a packet of this channel that ClassOrder has activated.
+  void EndWait(Packet* packet);
+  [[nodiscard]] bool HasSiblingWork() const {
+    return requested_siblings_ != 0 || (class_order_ != nullptr && class_order_->has_changed());
+  }
+  // Returns the unsettled siblings that must ask for a report.
+  ClassSet TakeRequestedSiblings() { return std::exchange(requested_siblings_, 0); }
 
   // For the scheduler.
   IngressChannel* next_ready = nullptr;
@@ -118,12 +148,17 @@ class IngressChannel {
   // A collision adds a false dependency, and nothing worse.
   static constexpr size_t kFlowBucketCount = SenderQueue::kFlowBucketCount;
 
-  [[nodiscard]] bool has_packets() const { return !queue_.empty() || !sent_.empty(); }
+  [[nodiscard]] bool has_packets() const {
+    return !queue_.empty() || !sent_.empty() || waiting_count_ > 0;
+  }
+  [[nodiscard]] ClassSet GetUnsettledSiblings() const {
+    return unsettled_classes_ & ~GetClassBit(traffic_class_);
+  }
+  [[nodiscard]] bool CanUseUplink() const {
+    return router_.CanSend(destination_.rack, GetSchedulingClass());
+  }
   // Within the rack there is no link queue to protect, so the window keeps its initial size.
   [[nodiscard]] bool is_remote() const { return destination_.rack != context_.config.id; }
-  [[nodiscard]] uint64_t GetBase() const {
-    return sent_.empty() ? identity_.next_sequence : sent_.front()->sequence;
-  }
   [[nodiscard]] bool IsWithinGrant(const Packet& packet) const {
     return packet.sequence - GetBase() < grant_;
   }
@@ -142,6 +177,10 @@ class IngressChannel {
   [[nodiscard]] TimePoint GetProbeTime() const;
   [[nodiscard]] DataHeader MakeHeader() const;
 
+  void PushPacket(Packet* packet) {
+    ++accounts_[packet->source_port].queued_count;
+    queue_.Push(packet);
+  }
   void UpdateTarget();
   void SetTarget(Incarnation target);
   void SendNewPacket();
@@ -159,7 +198,12 @@ class IngressChannel {
   void DetectLosses();
   void ShrinkWindow(const Packet& lost_packet);
 
+  // Call for each packet that leaves queue_ or sent_ for good.
+  void Deactivate(const Packet& packet) {
+    if (class_order_ != nullptr) class_order_->Deactivate(packet);
+  }
   void Release(Packet* packet, Counter& outcome) {
+    Deactivate(*packet);
     ledger_.Release(accounts_[packet->source_port], packet, outcome);
   }
   void RecordRoute(RouteStatus route);
@@ -168,7 +212,9 @@ class IngressChannel {
   void CheckDestination();
   void RecordOutage(RouteStatus route);
   void GiveUpSentPackets(LossReason reason);
+  void MarkUnsettled();
   void DropQueuedPackets(TimePoint cutoff_time, LossReason reason);
+  void DropWaitingPackets(TimePoint cutoff_time, LossReason reason);
 
   SwitchContext& context_;
   RecordRouter& router_;
@@ -177,7 +223,16 @@ class IngressChannel {
   std::span<Account> accounts_;
   ChannelIdentity& identity_;
   RackPath& path_;
+  // Of the destination.
+  ClassSet& unsettled_classes_;
+  ClassOrder* class_order_ = nullptr;
+  // The channel's packets that class_order_ keeps.
+  uint32_t waiting_count_ = 0;
   HostLocation destination_;
+  TrafficClass traffic_class_;
+  ClassSet requested_siblings_ = 0;
+  // It has had packets to send ever since an outage.
+  bool has_backlog_ = false;
   // Some lost packet lies within the grant.
   bool has_packets_to_resend_ = false;
   // An answer ended a silence while there was no next hop, and nothing has been sent since.

@@ -158,6 +158,7 @@ bool IngressChannel::ReleaseResolvedPackets(const Ack& ack, uint64_t end) {
     if (cursor.GetState(packet->sequence) != CopyState::kResolved) {
       previous = packet;
     } else if (packet->ip_size > 0) {
+      Deactivate(*packet);
       ledger_.Confirm(accounts_[packet->source_port], sent_.RemoveAfter(previous));
     } else {
       Release(sent_.RemoveAfter(previous), context_.counters.dropped[LossReason::kTooBig]);
@@ -237,6 +238,7 @@ void IngressChannel::RequestAckIfAllowed() {
   if (router_.GetIncarnation(destination_.rack) == 0) return;
   if (path_.request_budget.TryRequest(last_send_time_, loss_timer_.probe_time(),
                                       context_.overload.is_fabric_overloaded(), context_.now)) {
+    if (!queue_.empty()) requested_siblings_ = GetUnsettledSiblings();
     return RequestAck();
   }
   loss_timer_.DeferRequest();
@@ -299,8 +301,10 @@ void IngressChannel::CheckDestination() {
   const TimePoint cutoff_time = give_up_timer_.GetCutoffTime(context_.now);
   const uint64_t old_base = GetBase();
   if (newest_accept_time_ <= cutoff_time) {
+    if (!sent_.empty()) MarkUnsettled();
     GiveUpSentPackets(reason);
   }
+  DropWaitingPackets(cutoff_time, reason);
   DropQueuedPackets(cutoff_time, reason);
   if (old_state != State::kExpired) {
     context_.RecordEvent(EventKind::kHoldTimeout,
@@ -311,6 +315,7 @@ void IngressChannel::CheckDestination() {
 }
 
 void IngressChannel::RecordOutage(RouteStatus route) {
+  has_backlog_ = true;
   HoldPackets();
   const Duration duration =
       std::min(context_.now - give_up_timer_.progress_time(), context_.limits.give_up_timeout);

@@ -26,7 +26,8 @@ void Ingress::ScanCustody() {
          auto& account : ledger_.GetAccounts(channels_.GetIndex(&channel))) {
       if (AdmissionLedger::ScanAccount(account)) {
         status.RecordHeldPair(port, destination, context_.now);
-        if (!ledger_.HasCapacity(port)) status.RecordPausedPort(port, context_.now);
+        if (!ledger_.HasCapacity(port, channel.traffic_class()))
+          status.RecordPausedPort(port, context_.now);
       }
       ++port;
     }

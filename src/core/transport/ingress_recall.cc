@@ -24,7 +24,7 @@ PacketRecord ReadRecord(Custody& custody, const Packet& packet) {
 }
 
 void CommitPin(Custody& custody, const Packet& packet, PacketRecord record) {
-  record.is_pinned = true;
+  record.is_pinned = 1;
   custody.transaction().Write(custody.slots().GetRecord(packet.slot), record);
   custody.transaction().Commit();
 }
@@ -55,6 +55,7 @@ std::vector<Packet*> IngressChannel::TakeSealedPackets(const Ack& ack) {
     packet->is_retransmitted = false;
     if (packet->ip_size == 0)
       return Release(packet, context_.counters.dropped[LossReason::kTooBig]);
+    Deactivate(*packet);
     ledger_.DetachAccount(accounts_[packet->source_port], *packet);
     packets.push_back(packet);
   });
@@ -62,20 +63,40 @@ std::vector<Packet*> IngressChannel::TakeSealedPackets(const Ack& ack) {
   return packets;
 }
 
-void IngressChannel::PrependPackets(std::span<Packet* const> packets) {
-  if (IsIdle()) give_up_timer_.Reset(context_.now);
-  PacketQueue later_packets = queue_.ExtractPacketsQueuedBy(kNever, SIZE_MAX);
-  TimePoint queue_time = context_.now;
-  later_packets.ForEach(
-      [&](const Packet& packet) { queue_time = std::min(queue_time, packet.queue_time); });
-  for (Packet* packet : packets) {
-    packet->queue_time = queue_time;
-    AdmissionLedger::ChargeAccount(accounts_[packet->source_port], *packet);
-    ++accounts_[packet->source_port].queued_count;
-    queue_.Push(packet);
+PacketQueue IngressChannel::TakeQueuedPackets() {
+  PacketQueue packets = queue_.ExtractPacketsQueuedBy(kNever, SIZE_MAX);
+  packets.ForEach([&](Packet& packet) {
+    --accounts_[packet.source_port].queued_count;
+    Deactivate(packet);
+    ledger_.DetachAccount(accounts_[packet.source_port], packet);
+  });
+  return packets;
+}
+
+void IngressChannel::DetachWaitingPacket(Packet& packet) {
+  --waiting_count_;
+  ledger_.DetachAccount(accounts_[packet.source_port], packet);
+}
+
+void Ingress::PrependPackets(HostLocation host, std::span<Packet* const> packets) {
+  std::vector<Packet*> later_packets;
+  const auto append = [&](Packet* packet) { later_packets.push_back(packet); };
+  ForEachChannelTo(host,
+                   [&](IngressChannel& channel) { channel.TakeQueuedPackets().Drain(append); });
+  if (const auto order = class_orders_.find(host); order != class_orders_.end()) {
+    PacketQueue waiting = order->second.ExtractWaitingPackets([](const Packet&) { return true; });
+    waiting.ForEach([&](Packet& packet) {
+      GetChannel({host, packet.traffic_class}).DetachWaitingPacket(packet);
+    });
+    waiting.Drain(append);
   }
-  later_packets.Drain([&](Packet* packet) { queue_.Push(packet); });
-  HoldPackets();
+  // The channels interleave, so a packet that kept its queue_time could make those times descend.
+  for (Packet* packet : packets) ChooseChannel(*packet).Enqueue(packet);
+  for (Packet* packet : later_packets) ChooseChannel(*packet).Enqueue(packet);
+  ForEachChannelTo(host, [&](IngressChannel& channel) {
+    channel.HoldPackets();
+    Schedule(channel);
+  });
 }
 
 HostLocation Ingress::FindRecallDestination(const Packet& packet) const {
@@ -94,10 +115,10 @@ void Ingress::BeginRecalls(const std::set<HostLocation>& pinned_destinations) {
       if (owner == packet.destination) return;
       if (pinned_destinations.contains(owner))
         return CommitPin(custody, packet, ReadRecord(custody, packet));
-      recalling_hosts_.insert(packet.destination);
+      recalling_channels_.insert(channel.key());
       waiting_hosts_.insert(owner);
-      GetDestination(packet.destination).identity.is_recalling = true;
-      GetDestination(owner).identity.awaits_recall = true;
+      GetDestination(channel.key()).identity.is_recalling = true;
+      SetAwaitsRecall(owner, true);
       recall_deadline_ = context_.now + kRecallStallTimeouts * context_.limits.stall_timeout;
     });
   });
@@ -115,31 +136,34 @@ void Ingress::HandleRecallReport(IngressChannel& channel, const Ack& ack) {
   for (size_t index = packets.size(); index-- > 0;)
     CommitReturn(*context_.custody, *packets[index]);
   for (const auto& [destination, first_packets] : returned_packets) {
-    IngressChannel& next_channel = GetChannel(destination);
-    next_channel.PrependPackets(first_packets);
-    Schedule(next_channel);
+    PrependPackets(destination, first_packets);
   }
   if (channel.sent_count() == 0 || (ack.kind == AckKind::kReport && ack.is_host_connected)) {
-    EndRecall(channel.destination());
+    EndRecall(channel.key());
   }
 }
 
-void Ingress::EndRecall(HostLocation former_host) {
-  if (recalling_hosts_.erase(former_host) == 0) return;
-  auto& [identity, channel] = GetDestination(former_host);
+void Ingress::SetAwaitsRecall(HostLocation host, bool awaits_recall) {
+  for (TrafficClass traffic_class = 0; traffic_class < kTrafficClassCount; ++traffic_class) {
+    GetDestination({host, traffic_class}).identity.awaits_recall = awaits_recall;
+  }
+}
+
+void Ingress::EndRecall(ChannelKey former_channel) {
+  if (recalling_channels_.erase(former_channel) == 0) return;
+  auto& [identity, channel] = GetDestination(former_channel);
   identity.is_recalling = false;
   if (channel != nullptr) {
     channel->ForEachSentPacket([&](const Packet& packet) {
-      if (FindRecallDestination(packet) == former_host) return;
+      if (FindRecallDestination(packet) == former_channel.host) return;
       CommitPin(*context_.custody, packet, ReadRecord(*context_.custody, packet));
     });
   }
-  if (!recalling_hosts_.empty()) return;
+  if (!recalling_channels_.empty()) return;
   recall_deadline_ = kNever;
   for (const HostLocation host : std::exchange(waiting_hosts_, {})) {
-    Destination& destination = GetDestination(host);
-    destination.identity.awaits_recall = false;
-    if (destination.channel != nullptr) Schedule(*destination.channel);
+    SetAwaitsRecall(host, false);
+    ForEachChannelTo(host, [&](IngressChannel& waiting_channel) { Schedule(waiting_channel); });
   }
 }
 

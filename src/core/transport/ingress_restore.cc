@@ -9,6 +9,7 @@ namespace suvi {
 // predecessor, which takes its role here, orders the same flows.
 void IngressChannel::RestorePacket(Packet* packet, const PacketRecord& record) {
   if (!record.is_sent()) return Enqueue(packet);
+  if (class_order_ != nullptr) class_order_->Activate(*packet);
   identity_.target = identity_.advertised = record.target;
   AdmissionLedger::ChargeAccount(accounts_[packet->source_port], *packet);
   AddSentPacket(packet, record.number);
@@ -22,9 +23,7 @@ void Ingress::Restore(bool is_expired) {
   Custody& custody = *context_.custody;
   // No channel's next sequence is stored. All go on beyond the window of any sent packet, so a
   // channel sends new packets once its old ones are resolved, and its `base` then skips the gap.
-  for (Destination& entry : destinations_) {
-    entry.identity.next_sequence = custody.header().sequences.end + kSequenceWindow;
-  }
+  first_sequence_ = custody.header().sequences.end + kSequenceWindow;
 
   std::vector<std::pair<PacketRecord, Slot>> packets;
   for (const Slot slot : std::exchange(custody.recovered_contents().packet_slots, {})) {
@@ -53,11 +52,13 @@ void Ingress::Restore(bool is_expired) {
       RestorePacket(record, slot);
       continue;
     }
+    if (record.is_sent()) CommitUnsettledClass(custody, record.traffic_class);
     auto& losses = record.is_sent() ? context_.counters.unconfirmed : context_.counters.dropped;
     CommitLoss(custody, slot, context_.counters,
                losses[has_destination ? LossReason::kHoldTimeout : LossReason::kNoSuchHost]);
     custody.slots().Free(slot);
   }
+  std::ranges::fill(unsettled_classes_, custody.header().sequences.unsettled_classes);
   BeginRecalls(pinned_destinations);
   channels_.ForEach([&](IngressChannel& channel) {
     channel.HoldPackets();
@@ -65,7 +66,7 @@ void Ingress::Restore(bool is_expired) {
   });
   channels_.ForEach([&](IngressChannel& channel) {
     for (size_t port = 0; auto& account : ledger_.GetAccounts(channels_.GetIndex(&channel))) {
-      ledger_.HoldExcess(port++, account);
+      ledger_.HoldExcess(port++, channel.traffic_class(), account);
     }
   });
   ledger_.AllowExcessMemory();
@@ -75,6 +76,7 @@ void Ingress::RestorePacket(const PacketRecord& record, Slot slot) {
   Packet* packet = context_.pool.AttachSlot(slot, record.ip_size);
   packet->flow_hash = record.flow_hash;
   packet->is_fragment = record.is_fragment;
+  packet->traffic_class = record.traffic_class;
   // The last port's buffer takes the packets of a removed port.
   packet->source_port = std::min<size_t>(record.source_port, context_.config.host_ports.size() - 1);
   packet->destination = {record.destination_rack, record.destination_port};
@@ -82,7 +84,10 @@ void Ingress::RestorePacket(const PacketRecord& record, Slot slot) {
   packet->sender =
       context_.config.addresses.GetHostIndex({context_.config.id, packet->source_port});
   ledger_.ChargePort(*packet);
-  GetChannel(packet->destination).RestorePacket(packet, record);
+  IngressChannel& channel = record.is_sent()
+                                ? GetChannel({packet->destination, packet->traffic_class})
+                                : ChooseChannel(*packet);
+  channel.RestorePacket(packet, record);
 }
 
 }  // namespace suvi

@@ -19,6 +19,7 @@ inline void CommitAcceptance(Custody& custody, const Packet& packet) {
                                  .destination_rack = packet.destination.rack,
                                  .destination_port = packet.destination.port,
                                  .source_port = packet.source_port,
+                                 .traffic_class = packet.traffic_class,
                                  .is_fragment = packet.is_fragment});
   transaction.Commit();
 }
@@ -32,6 +33,7 @@ inline void CommitSequence(Custody& custody, const Packet& packet, Incarnation t
   record.number = packet.sequence;
   record.destination_rack = packet.destination.rack;
   record.destination_port = packet.destination.port;
+  record.traffic_class = packet.traffic_class;
   record.target = target;
   if (is_congested && IsEcnCapable(packet.ip_packet())) {
     transaction.SaveBytes(packet.ip_packet());
@@ -40,9 +42,19 @@ inline void CommitSequence(Custody& custody, const Packet& packet, Incarnation t
   }
   transaction.Write(address, record);
   if (SequenceRecord& sequences = custody.header().sequences; packet.sequence >= sequences.end) {
-    transaction.Write(&sequences, SequenceRecord{packet.sequence + kSequenceWindow});
+    transaction.Write(
+        &sequences, SequenceRecord{packet.sequence + kSequenceWindow, sequences.unsettled_classes});
   }
   transaction.Commit();
+}
+
+// Before a sent packet of `traffic_class` is given up.
+inline void CommitUnsettledClass(Custody& custody, TrafficClass traffic_class) {
+  SequenceRecord record = custody.header().sequences;
+  if ((record.unsettled_classes & GetClassBit(traffic_class)) != 0) return;
+  record.unsettled_classes |= GetClassBit(traffic_class);
+  custody.transaction().Write(&custody.header().sequences, record);
+  custody.transaction().Commit();
 }
 
 // Turns the packet into a placeholder.

@@ -53,12 +53,11 @@ json ConvertHostPort(const HostPortView& view) {
 }
 
 json ConvertChannel(const ChannelView& view) {
-  return {{"destination", view.destination},
-          {"queued_packets", view.queued_packets},
-          {"unresolved_packets", view.unresolved_packets},
-          {"window_bytes", view.window_bytes},
-          {"round_trip_s", ToSeconds(view.round_trip)},
-          {"is_stalled", view.is_stalled}};
+  return {
+      {"destination", view.destination},       {"class", kTrafficClassNames[view.traffic_class]},
+      {"queued_packets", view.queued_packets}, {"unresolved_packets", view.unresolved_packets},
+      {"window_bytes", view.window_bytes},     {"round_trip_s", ToSeconds(view.round_trip)},
+      {"is_stalled", view.is_stalled}};
 }
 
 }  // namespace

@@ -16,10 +16,20 @@ uint64_t HashCopyIdentity(const HeaderSample& sample) {
   uint64_t hash = 0;
   for (const uint64_t field : std::initializer_list<uint64_t>{
            sample.sequence, sample.transmit_timestamp, sample.ingress_incarnation,
-           sample.destination_rack, sample.destination_port}) {
+           sample.destination_rack, sample.destination_port, sample.traffic_class}) {
     hash = MixBits(hash + field + 1);
   }
   return hash;
+}
+
+// `process` must have the setting ingress_buffer.
+size_t GetIngressBound(const SimulatedSwitch& process, HostPortIndex port) {
+  const size_t packet_count = process.config().settings.ingress_buffer.value();
+  const size_t class_count = std::ranges::count_if(
+      process.shared_state().counters().host_classes[port],
+      [](const HostClassCounters& entry) { return entry.sent.packets.Get() > 0; });
+  // A class also takes packets that follow their flow, and a port learns a class only by reading.
+  return class_count <= 1 ? packet_count : class_count * (2 * packet_count + 1);
 }
 
 void CheckBounds(const SimulatedSwitch& process) {
@@ -32,8 +42,10 @@ void CheckBounds(const SimulatedSwitch& process) {
   const auto in_custody = static_cast<int64_t>(counters.GetInCustody());
   Require(in_custody >= 0, "{} has {} packets in custody", config.name, in_custody);
   if (settings.ingress_buffer && settings.hold_buffer) {
-    const size_t bound =
-        config.host_ports.size() * *settings.ingress_buffer + *settings.hold_buffer;
+    size_t bound = *settings.hold_buffer;
+    for (size_t port = 0; port < config.host_ports.size(); ++port) {
+      bound += GetIngressBound(process, port);
+    }
     Require(counters.GetInCustody() <= bound, "{} has {} packets in custody; its buffers hold {}",
             config.name, in_custody, bound);
   }
@@ -45,13 +57,15 @@ void CheckHostPortBounds(const SimulatedSwitch& process, size_t rack_count) {
   const Settings& settings = config.settings;
   if (!config.is_tor() || !(settings.ingress_buffer || settings.egress_buffer)) return;
   // Each channel may add one packet that is ready to a full egress buffer.
-  const size_t egress_bound = settings.egress_buffer.value_or(UINT32_MAX) + rack_count;
+  const size_t egress_bound =
+      kTrafficClassCount * (settings.egress_buffer.value_or(UINT32_MAX) + rack_count);
   if (process.state() == ProcessState::kDead) return;
   for (const HostPortView& port : process.core().Inspect().host_ports) {
-    Require(port.ingress_packets <= settings.ingress_buffer.value_or(UINT32_MAX) &&
-                port.egress_packets <= egress_bound,
-            "{} has {} packets from and {} for host port {}, more than its buffers hold",
-            config.name, port.ingress_packets, port.egress_packets, port.port);
+    Require(
+        (!settings.ingress_buffer || port.ingress_packets <= GetIngressBound(process, port.port)) &&
+            port.egress_packets <= egress_bound,
+        "{} has {} packets from and {} for host port {}, more than its buffers hold", config.name,
+        port.ingress_packets, port.egress_packets, port.port);
   }
 }
 

@@ -63,6 +63,23 @@ TestPacket TestHosts::DrawPacket() {
   return packet;
 }
 
+// A quarter of the scenarios mark nothing. In the others, a flow keeps its DSCP for good, for some
+// packets, or for one.
+TestPacket TestHosts::MarkPacket(uint32_t flow, TestPacket packet) {
+  constexpr std::array<uint8_t, 4> kDscpValues = {46, 34, 0, 8};
+  constexpr std::array<uint64_t, 5> kPacketsPerValue = {UINT32_MAX, UINT32_MAX, 60, 20, 1};
+  const uint64_t flow_seed = MixBits(MixBits(scenario_.seed) + flow);
+  const uint64_t interval = kPacketsPerValue[flow_seed % kPacketsPerValue.size()];
+  const uint64_t draw = MixBits(flow_seed + sent_counts_[flow]++ / interval);
+  const uint8_t dscp =
+      MixBits(~scenario_.seed) % 4 == 0 ? 0 : kDscpValues[draw % kDscpValues.size()];
+  // With an interval of one, half of the packets keep a random value.
+  if (dscp == 0 || interval > 1 || draw / kDscpValues.size() % 2 == 0) {
+    packet.type_of_service = dscp << 2 | packet.type_of_service % 4;
+  }
+  return packet;
+}
+
 void TestHosts::ScheduleBurst(uint32_t& remaining_count) {
   const TrafficMix& traffic = scenario_.traffic;
   const uint32_t flow = choices_.DrawBelow(ledger_.flows().size());
@@ -171,7 +188,7 @@ TimePoint TestHosts::Write(Host& host, TimePoint now) {
     const size_t size = kEthernetSize + next.packet.size + next.packet.padding_size;
     if (pipe.GetFreeSpace() < kLengthPrefixSize + size) break;
     host.written.back().second.push_back(ledger_.entries().size());
-    pipe.WriteFrame(ledger_.RecordSend(next.flow, next.packet, now));
+    pipe.WriteFrame(ledger_.RecordSend(next.flow, MarkPacket(next.flow, next.packet), now));
   }
   return kNever;
 }

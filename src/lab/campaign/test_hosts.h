@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "lab/campaign/choices.h"
 #include "lab/campaign/packet_ledger.h"
@@ -42,6 +43,8 @@ class TestHosts : public HostDriver {
 
   void AddFlows(HostIndex source);
   TestPacket DrawPacket();
+  // Sets the DSCP of the flow's next packet.
+  TestPacket MarkPacket(uint32_t flow, TestPacket packet);
   void ScheduleBurst(uint32_t& remaining_count);
   void ScheduleSeries(const PacketSeries& series);
   TimePoint Read(HostIndex index, TimePoint now);
@@ -54,6 +57,8 @@ class TestHosts : public HostDriver {
   PacketLedger& ledger_;
   Choices choices_;
   std::vector<Host> hosts_;
+  // By flow.
+  std::map<uint32_t, uint32_t> sent_counts_;
   std::optional<TimePoint> start_time_;
 };
 

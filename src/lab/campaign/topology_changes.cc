@@ -66,6 +66,8 @@ Topology DrawSecondTopology(const Topology& first, Choices& choices) {
     AddLink(second, ids[from], ids[to], draw_rate(link.rate), link.delay);
   }
   AssignHostAddresses(second);
+  // Flows change their class while they have packets in custody.
+  second.classes.rules.push_back({.traffic_class = kBulkClass, .ports = {{1, UINT16_MAX / 4}}});
   // The other ports inherit the packets of a removed one, beyond an explicit ingress_buffer.
   auto& last_ports = second.switches[second.addresses.rack_count() - 1].host_ports;
   if (last_ports.size() > 1 && !first.settings.ingress_buffer && choices.DrawChance(0.5)) {

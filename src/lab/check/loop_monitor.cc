@@ -63,9 +63,9 @@ const char* LoopMonitor::FindViolation(SwitchId sender, const HeaderSample& samp
   }
   if (can_duplicate_datagrams_) return nullptr;
 
-  const uint64_t copy =
-      HashValues({visited.front(), sample.destination_rack, sample.destination_port,
-                  sample.ingress_incarnation, sample.sequence, sample.transmit_timestamp});
+  const uint64_t copy = HashValues(
+      {visited.front(), sample.destination_rack, sample.destination_port, sample.traffic_class,
+       sample.ingress_incarnation, sample.sequence, sample.transmit_timestamp});
   if (const TimePoint* time = departures_[sender].Find(copy)) {
     if (sample.time - *time >= kMaxLoopTime) wrapped_copies_.insert(copy);
     if (!wrapped_copies_.contains(copy)) return "leaves this switch a second time";

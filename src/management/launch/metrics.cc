@@ -152,6 +152,28 @@ void VisitHostMetrics(const TopologySwitch& tor, const SwitchCounters& counters,
   visit("received_bytes", kCounter, host.tx_bytes.Get(), "Bytes written to the host");
   visit("blocked_writes", kCounter, host.blocked_writes.Get(),
         "Writes that found the host's socket full");
+  // As for links, a class that the port has never had is left out.
+  const auto convert_classes = [&](const auto& get_counter) {
+    Json object = Json::object();
+    for (size_t index = 0; index < kTrafficClassCount; ++index) {
+      const HostClassCounters& entry = counters.host_classes[port][index];
+      if (entry.sent.packets.Get() + entry.received.packets.Get() == 0) continue;
+      object[std::string(kTrafficClassNames[index])] = get_counter(entry).Get();
+    }
+    return object;
+  };
+  visit("class_sent_packets", kCounter,
+        convert_classes([](const auto& entry) { return entry.sent.packets; }),
+        "IP packets of the class that the ToR took into custody");
+  visit("class_sent_bytes", kCounter,
+        convert_classes([](const auto& entry) { return entry.sent.bytes; }),
+        "IP bytes of the class that the ToR took into custody");
+  visit("class_received_packets", kCounter,
+        convert_classes([](const auto& entry) { return entry.received.packets; }),
+        "IP packets of the class written to the host");
+  visit("class_received_bytes", kCounter,
+        convert_classes([](const auto& entry) { return entry.received.bytes; }),
+        "IP bytes of the class written to the host");
 }
 
 auto MakeFieldWriter(Json& object) {

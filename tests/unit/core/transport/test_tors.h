@@ -33,7 +33,9 @@ class RecordingRouter : public RecordRouter {
     if (advertised == 0) return RouteStatus::kNone;
     return is_suspect ? RouteStatus::kSuspect : RouteStatus::kTrusted;
   }
-  [[nodiscard]] bool CanSend(RackId /*rack*/) const override { return can_send; }
+  [[nodiscard]] bool CanSend(RackId /*rack*/, TrafficClass /*scheduling_class*/) const override {
+    return can_send;
+  }
   void SendData(Packet* packet, PathTiming /*timing*/, bool /*is_retransmission*/) override {
     SendControl(packet);
   }

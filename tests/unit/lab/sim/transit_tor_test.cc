@@ -83,8 +83,8 @@ links: ["left:middle", "middle:right"])");
   EXPECT_LE(transit_count, 2 * equal_count);
 }
 
-// Each channel to the rack that returns takes a turn of one packet, which lasts 0.12 probe periods.
-TEST(KnownIssueTest, ManyBacklogsOnOneUplinkDelayOtherRacksAtMost10Periods) {
+// A turn of one packet for each channel to the rack that returns would last 14 probe periods.
+TEST(BacklogTest, ManyBacklogsOnOneUplinkDelayOtherRacksAtMost10Periods) {
   constexpr HostIndex kSenderCount = 120;
   const Topology topology = BuildTestGraph(R"(
 switches: [{name: source, hosts: 121}, {name: live, hosts: 1}, {name: failing, hosts: 120},
@@ -105,7 +105,7 @@ links: ["source:hub", "hub:live", "hub:failing"])");
     gap_periods = fabric.CountPackets("hub:live", kProbePeriod) == 0 ? gap_periods + 1 : 0;
     max_gap_periods = std::max(max_gap_periods, gap_periods);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_gap_periods, 10), "max_gap_periods");
+  EXPECT_LE(max_gap_periods, 10);
 }
 
 }  // namespace

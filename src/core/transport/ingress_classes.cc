@@ -1,0 +1,102 @@
+// How Ingress keeps each flow in order across the channels of one destination, its *siblings*.
+//
+// ClassOrder lets a flow enter another class only when its earlier packets have left custody. That
+// suffices if they were written to the host. A sent packet that was given up can still be written,
+// until the egress ToR has stored the channel's new `base`. Until a report shows that, the channel
+// is *unsettled*, and its siblings send no new packet. A recovery finds only which classes have
+// ever given one up, and takes those as unsettled for all hosts.
+#include "core/transport/ingress.h"
+
+namespace suvi {
+
+void Ingress::TrackClassOrder(IngressChannel& new_channel) {
+  const HostLocation host = new_channel.destination();
+  ForEachChannelTo(host, [&](IngressChannel& sibling) {
+    if (&sibling == &new_channel) return;
+    if (sibling.class_order() == nullptr) sibling.SetClassOrder(&class_orders_[host]);
+    if (new_channel.class_order() == nullptr) new_channel.SetClassOrder(sibling.class_order());
+  });
+}
+
+void Ingress::ReleaseClassOrder(HostLocation host) {
+  bool has_channel = false;
+  ForEachChannelTo(host, [&](const IngressChannel& /*channel*/) { has_channel = true; });
+  if (!has_channel) class_orders_.erase(host);
+}
+
+IngressChannel& Ingress::ChooseChannel(Packet& packet) {
+  IngressChannel& own_channel = GetChannel({packet.destination, packet.traffic_class});
+  if (own_channel.class_order() == nullptr) return own_channel;
+  const TrafficClass traffic_class = own_channel.class_order()->ChooseClass(packet);
+  if (traffic_class == packet.traffic_class || !ledger_.TryChangeClass(packet, traffic_class)) {
+    return own_channel;
+  }
+  // The channel may be new and idle.
+  UpdateDeadline(own_channel);
+  return GetChannel({packet.destination, traffic_class});
+}
+
+void Ingress::ServeSiblings() {
+  while (!hosts_with_sibling_work_.empty()) {
+    const HostLocation host =
+        hosts_with_sibling_work_.extract(hosts_with_sibling_work_.begin()).value();
+    ClassSet requested_classes = 0;
+    ForEachChannelTo(host, [&](IngressChannel& channel) {
+      requested_classes |= channel.TakeRequestedSiblings();
+    });
+    for (; requested_classes != 0; requested_classes &= requested_classes - 1) {
+      RequestAnswer({host, static_cast<TrafficClass>(std::countr_zero(requested_classes))});
+    }
+    const auto order = class_orders_.find(host);
+    if (order == class_orders_.end() || !order->second.has_changed()) continue;
+    order->second.TakeReadyPackets().Drain([&](Packet* packet) {
+      GetChannel({host, packet->traffic_class}).EndWait(packet);
+    });
+    ForEachChannelTo(host, [&](IngressChannel& channel) { Schedule(channel); });
+  }
+}
+
+void Ingress::SettleChannel(ChannelKey key, const Ack& ack) {
+  ClassSet& unsettled_classes = unsettled_classes_[GetHostIndex(key.host)];
+  if ((unsettled_classes & GetClassBit(key.traffic_class)) == 0) return;
+  const auto& [identity, channel] = GetDestination(key);
+  const uint64_t base =
+      channel != nullptr ? channel->GetBase() : std::max(identity.next_sequence, first_sequence_);
+  if (ack.kind != AckKind::kReport || ack.cumulative < base) return;
+  unsettled_classes &= ~GetClassBit(key.traffic_class);
+  ForEachChannelTo(key.host, [&](IngressChannel& sibling) { Schedule(sibling); });
+}
+
+void IngressChannel::SetClassOrder(ClassOrder* order) {
+  class_order_ = order;
+  const auto activate = [&](const Packet& packet) { order->Activate(packet); };
+  sent_.ForEach(activate);
+  queue_.ForEach(activate);
+}
+
+void IngressChannel::EndWait(Packet* packet) {
+  --waiting_count_;
+  // The times in queue_ must ascend.
+  packet->queue_time = context_.now;
+  PushPacket(packet);
+}
+
+void IngressChannel::MarkUnsettled() {
+  unsettled_classes_ |= GetClassBit(traffic_class_);
+  CommitUnsettledClass(*context_.custody, traffic_class_);
+}
+
+void IngressChannel::DropWaitingPackets(TimePoint cutoff_time, LossReason reason) {
+  if (waiting_count_ == 0) return;
+  const auto is_expired = [&](const Packet& packet) {
+    if (packet.traffic_class != traffic_class_ || packet.queue_time > cutoff_time) return false;
+    return drop_budget_ > 0 && drop_budget_-- > 0;
+  };
+  class_order_->ExtractWaitingPackets(is_expired).Drain([&](Packet* packet) {
+    --waiting_count_;
+    router_.HandleUndeliverablePacket(*packet);
+    ledger_.Release(accounts_[packet->source_port], packet, context_.counters.dropped[reason]);
+  });
+}
+
+}  // namespace suvi

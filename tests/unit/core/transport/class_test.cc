@@ -1,0 +1,249 @@
+// Traffic classes between an ingress and an egress ToR, whose records the test delivers.
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "core/transport/test_tors.h"
+
+namespace suvi {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ClassTest : public testing::Test {
+ protected:
+  template <typename Half>
+  struct Tor {
+    struct Process {
+      Process(Tor& tor, uint64_t seed, TimePoint now)
+          : context(MakeTestConfig(tor.rack), *tor.counters, seed, &tor.memory, now) {}
+
+      SwitchContext context;
+      RecordingRouter router{context};
+      Half half{context, router};
+    };
+
+    void Start(uint64_t seed, TimePoint now) {
+      process.reset();
+      process = std::make_unique<Process>(*this, seed, now);
+      process->context.timestamp_origin = {};
+      process->router.log = &output;
+    }
+
+    RackId rack;
+    std::unique_ptr<SwitchCounters> counters = std::make_unique<SwitchCounters>();
+    AnonymousCustodyMemory memory{256 * kChunkSize};
+    std::deque<Record> output;
+    std::unique_ptr<Process> process;
+  };
+
+  ClassTest() {
+    RestartEgress();
+    RestartIngress();
+  }
+
+  Ingress& ingress() { return source_.process->half; }
+  Egress& egress() { return destination_.process->half; }
+
+  void RestartEgress() {
+    destination_.Start(++seed_, now_);
+    egress().Restore({});
+    egress().SetHostConnected(0, true);
+  }
+  void RestartIngress() {
+    source_.Start(++seed_, now_);
+    SetRoute(true);
+    if (source_.process->context.custody->is_recovered()) ingress().Restore(/*is_expired=*/false);
+  }
+  void SetRoute(bool is_up) {
+    source_.process->router.advertised = is_up ? destination_.process->context.incarnation : 0;
+    ingress().HandleRouteChange();
+  }
+
+  // Packets are numbered from 1. A `flow_hash` of zero makes a fragment.
+  void SendPackets(TrafficClass traffic_class, uint32_t flow_hash, size_t count = 1) {
+    for (; count > 0; --count) {
+      std::vector<uint8_t> packet(1000);
+      packet[0] = 0x45;
+      packet[7] = flow_hash == 0 ? 1 : 0;
+      packet[8] = 64;
+      StoreInteger<uint16_t>(&packet[4], ++packet_number_);
+      SetIpv4Size(packet.data(), packet.size());
+      source_.counters->accepted.Add();
+      ingress().AcceptPacket(0, Ipv4Packet::Parse(packet).value(), flow_hash, {1, 0},
+                             traffic_class);
+    }
+    ingress().Poll();
+  }
+
+  // Passes the records of both ToRs, but loses those of the ingress ToR in `lost_classes`.
+  void RunFor(Duration duration, ClassSet lost_classes = 0) {
+    for (const TimePoint end = now_ + duration; now_ < end;) {
+      now_ += kStep;
+      source_.process->context.now = destination_.process->context.now = now_;
+      ingress().Poll();
+      for (const Record& record : std::exchange(source_.output, {})) {
+        if ((GetClassBit(ParseRecord(record).traffic_class()) & lost_classes) != 0) continue;
+        egress().HandleRecord(ParseRecord(record));
+      }
+      egress().ReleasePackets();
+      WritePackets(writes_per_step_);
+      egress().SendAcks();
+      for (const Record& record : std::exchange(destination_.output, {})) {
+        Ack ack;
+        ASSERT_TRUE(ParseAckRecord(ParseRecord(record), ack));
+        ingress().HandleAck(1, ack);
+      }
+    }
+  }
+
+  void WritePackets(size_t max_count) {
+    for (; max_count > 0; --max_count) {
+      Packet* packet = egress().PopPacket(0);
+      if (packet == nullptr) return;
+      numbers_.push_back(LoadInteger<uint16_t>(packet->ip_packet() + 4));
+      classes_.push_back(packet->traffic_class);
+      packet->SetOutputWithHeader(kLengthPrefixSize);
+      const std::array frames = {egress().DescribeFrame(0, *packet)};
+      egress().log().BeginWrite(0, frames);
+      egress().log().FinishWrite(0, frames);
+      egress().HandleWritten(0, packet);
+    }
+  }
+
+  // Returns the copy of a bulk packet of flow 1, which the ingress ToR has given up.
+  Record GiveUpPacket() {
+    SendPackets(kBulkClass, 1);
+    Record copy = source_.output.back();
+    SetRoute(false);
+    RunFor(std::chrono::seconds(6), kAllClasses);
+    EXPECT_EQ(source_.counters->unconfirmed.GetTotal(), 1);
+    SetRoute(true);
+    source_.output.clear();
+    return copy;
+  }
+
+  void ExpectAllInOrder() const {
+    std::vector<int> expected(packet_number_);
+    std::iota(expected.begin(), expected.end(), 1);
+    EXPECT_EQ(numbers_, expected);
+  }
+
+  static constexpr Duration kStep = std::chrono::milliseconds(1);
+  static constexpr ClassSet kBulkSet = GetClassBit(kBulkClass);
+
+  uint64_t seed_ = 0;
+  TimePoint now_;
+  Tor<Ingress> source_{0};
+  Tor<Egress> destination_{1};
+  size_t writes_per_step_ = SIZE_MAX;
+  uint16_t packet_number_ = 0;
+  // Of the packets that the host has received.
+  std::vector<int> numbers_;
+  std::vector<TrafficClass> classes_;
+};
+
+TEST_F(ClassTest, FullLowClassPausesAndDelaysNoHigherOne) {
+  while (ingress().ledger().HasCapacity(0, kBulkClass)) SendPackets(kBulkClass, 1);
+  for (const TrafficClass traffic_class : {kControlClass, kTrainingClass, kDefaultClass}) {
+    EXPECT_TRUE(ingress().ledger().HasCapacity(0, traffic_class));
+  }
+  SendPackets(kTrainingClass, 2);
+  RunFor(kStep, kBulkSet);
+  EXPECT_THAT(numbers_, ElementsAre(packet_number_));
+}
+
+TEST_F(ClassTest, HostPortServesByPriorityAndMinimumShare) {
+  destination_.process->context.classes.minimum_shares[kBulkClass] = 10;
+  writes_per_step_ = 0;
+  SendPackets(kBulkClass, 1, 200);
+  SendPackets(kTrainingClass, 2, 200);
+  RunFor(50 * kStep);
+  WritePackets(200);
+  EXPECT_EQ(classes_.front(), kTrainingClass);
+  // Bulk starts after ClassScheduler's quantum, of about four packets.
+  EXPECT_NEAR(std::ranges::count(classes_, kBulkClass), 20 - 4, 1);
+}
+
+TEST_F(ClassTest, FlowThatChangesItsClassWaitsForItsEarlierPacketsOnly) {
+  SendPackets(kBulkClass, 1);
+  SendPackets(kTrainingClass, 1, ClassOrder::kMaxFollowerCount + 2);
+  SendPackets(kTrainingClass, 2);
+  RunFor(10 * kStep, kBulkSet);
+  ASSERT_THAT(std::exchange(numbers_, {}), ElementsAre(packet_number_--));
+  RunFor(100 * kStep);
+  ExpectAllInOrder();
+  EXPECT_THAT(std::span(classes_).last(3), ElementsAre(kBulkClass, kTrainingClass, kTrainingClass));
+}
+
+TEST_F(ClassTest, FlowThatAlternatesBetweenClassesNeverWaits) {
+  for (int index = 0; index < 20; ++index) {
+    SendPackets(kBulkClass, 1);
+    SendPackets(kControlClass, 1);
+  }
+  RunFor(kStep);
+  ExpectAllInOrder();
+}
+
+TEST_F(ClassTest, FragmentWaitsForAllClassesAndNothingPassesIt) {
+  SendPackets(kBulkClass, 1);
+  SendPackets(kTrainingClass, 2);
+  SendPackets(kTrainingClass, 0);
+  SendPackets(kControlClass, 3);
+  RunFor(10 * kStep, kBulkSet);
+  RunFor(100 * kStep);
+  EXPECT_THAT(numbers_, ElementsAre(2, 1, 3, 4));
+}
+
+TEST_F(ClassTest, ChangeOfClassKeepsItsOrderAcrossARecovery) {
+  SendPackets(kBulkClass, 1);
+  SendPackets(kTrainingClass, 1, 2 * ClassOrder::kMaxFollowerCount);
+  source_.output.clear();
+  RestartIngress();
+  RunFor(50 * kStep, kBulkSet);
+  EXPECT_THAT(numbers_, IsEmpty());
+  RunFor(500 * kStep);
+  ExpectAllInOrder();
+}
+
+TEST_F(ClassTest, WaitingPacketsAreGivenUpWithTheOthers) {
+  SendPackets(kBulkClass, 1);
+  SendPackets(kTrainingClass, 1, 2 * ClassOrder::kMaxFollowerCount);
+  SetRoute(false);
+  RunFor(std::chrono::milliseconds(5100), kAllClasses);
+  EXPECT_EQ(source_.counters->GetInCustody(), 0);
+}
+
+TEST_F(ClassTest, LateCopyOfAGivenUpPacketFollowsNoLaterOneOfAnotherClass) {
+  for (const bool has_restart : {false, true}) {
+    source_.counters->unconfirmed[LossReason::kHoldTimeout].Set(0);
+    const Record copy = GiveUpPacket();
+    if (has_restart) RestartIngress();
+    SendPackets(kTrainingClass, 1);
+    RunFor(100 * kStep);
+    RestartEgress();
+    egress().HandleRecord(ParseRecord(copy));
+    RunFor(kStep);
+    EXPECT_THAT(std::exchange(numbers_, {}), ElementsAre(packet_number_)) << has_restart;
+  }
+}
+
+TEST_F(ClassTest, TakeoverInOneClassEndsThePreviousOwnersOthers) {
+  writes_per_step_ = 0;
+  SendPackets(kBulkClass, 1);
+  RunFor(kStep);
+  SendPackets(kBulkClass, 1);
+  const Record late_copy = source_.output.back();
+  source_.output.clear();
+  source_.memory.Release(0, source_.memory.bytes().size());
+  RestartIngress();
+  SendPackets(kTrainingClass, 1);
+  RunFor(20 * kStep);
+  egress().HandleRecord(ParseRecord(late_copy));
+  WritePackets(SIZE_MAX);
+  EXPECT_THAT(numbers_, ElementsAre(1, 3));
+}
+
+}  // namespace
+}  // namespace suvi
