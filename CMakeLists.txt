@@ -29,7 +29,7 @@ foreach(module
     scheduler emulation
     daemon
     management/csv management/topology management/client management/launch
-    lab/workload lab/check lab/sim lab/campaign lab/run lab/report
+    lab/workload lab/check lab/sim lab/campaign lab/run lab/report lab/graph
     cli cni)
   add_subdirectory(src/${module})
 endforeach()

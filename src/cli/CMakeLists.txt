@@ -7,7 +7,7 @@ add_executable(suvi ${sources})
 suvi_add_include_root(suvi)
 target_precompile_headers(suvi PRIVATE <CLI/CLI.hpp> <fmt/format.h> <nlohmann/json.hpp>)
 target_link_libraries(suvi PRIVATE CLI11::CLI11 PkgConfig::httplib nlohmann_json::nlohmann_json)
-target_link_libraries(suvi PRIVATE suvi_campaign suvi_report suvi_run)
+target_link_libraries(suvi PRIVATE suvi_campaign suvi_graph suvi_report suvi_run)
 
 pkg_check_modules(pcap REQUIRED IMPORTED_TARGET libpcap)
 target_link_libraries(suvi PRIVATE PkgConfig::pcap)

@@ -186,9 +186,9 @@ def test_page_names_the_setup_and_every_violation(tmp_path):
     assert not read_page_data(other, simulate(tmp_path / "same", flows[1:]))["warnings"]
 
 
-def render_page(path, width):
+def render_page(path, width, probe=LAYOUT_PROBE):
     """Returns the document after its scripts have run, without them."""
-    path.write_text(path.read_text().replace("</body>", LAYOUT_PROBE + "</body>"))
+    path.write_text(path.read_text().replace("</body>", probe + "</body>"))
     result = subprocess.run(
         ["chromium", "--headless", "--disable-gpu", "--no-first-run", "--disable-sync",
          "--disable-background-networking", "--disable-component-update", "--enable-logging=stderr",
