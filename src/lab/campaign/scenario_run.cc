@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "lab/campaign/class_isolation_check.h"
 #include "lab/campaign/crash_injector.h"
 #include "lab/campaign/datagram_impairer.h"
 #include "lab/campaign/final_accounts.h"
@@ -389,6 +390,7 @@ ScenarioResult RunScenario(const Scenario& scenario, bool with_details) {
   try {
     run.Run();
     CheckUnaffectedFlows(scenario);
+    CheckClassIsolation(scenario);
     CheckProbeFallback(scenario);
     if (scenario.has_overload_check) {
       const OverloadResult overload = MeasureOverload(GenerateOverloadScenario(scenario.seed));
