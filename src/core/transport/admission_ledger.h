@@ -65,6 +65,9 @@ class AdmissionLedger {
     return get_accounts(channel_index);
   }
 
+  // Of all ports.
+  [[nodiscard]] size_t held_size() const { return held_size_; }
+
   // What a port may have in its ingress buffer however late the fabric is.
   [[nodiscard]] size_t min_packet_count() const { return min_packet_count_; }
 
@@ -284,10 +287,11 @@ class AdmissionLedger {
     recovery_time_ += recovery_time;
   }
 
-  static void SetHeldSize(Port& port, Buffer& buffer, Account& account, size_t held_size) {
+  void SetHeldSize(Port& port, Buffer& buffer, Account& account, size_t held_size) {
     const size_t increase = held_size - std::exchange(account.held_size, held_size);
     buffer.held_size += increase;
     port.held_size += increase;
+    held_size_ += increase;
   }
 
   // Whether the packets in the ingress buffer have reached `fraction` of their limit under
@@ -340,6 +344,7 @@ class AdmissionLedger {
   // For each port.
   Duration reserved_recovery_time_;
   Duration recovery_time_{};
+  size_t held_size_ = 0;
   uint16_t scan_index_ = 0;
   size_t min_packet_count_ = std::max(
       limits_.ingress_buffer_size / limits_.host_mtu / kMinBufferDivisor, kExtraPacketCount);

@@ -7,6 +7,9 @@ namespace {
 // After an outage the destination's link is full, so an account above its fair share still grows
 // while the others drain. At 80% load, all backlogs take this many times the outage to drain.
 constexpr int kDrainTimeFactor = 4;
+// A ToR whose whole backlog takes less time on one link cannot delay other traffic beyond the
+// promise, so a brief silence costs no channel its class.
+constexpr int kMinBacklogPeriods = 10;
 
 // Reads the states that an acknowledgment reports, for ascending sequences.
 class ReportCursor {
@@ -315,8 +318,10 @@ void IngressChannel::CheckDestination() {
 }
 
 void IngressChannel::RecordOutage(RouteStatus route) {
-  has_backlog_ = true;
   HoldPackets();
+  const SwitchLimits& limits = context_.limits;
+  has_backlog_ |= static_cast<double>(ledger_.held_size()) >
+                  limits.host_rate.GetBytesIn(kMinBacklogPeriods * limits.probe_period);
   const Duration duration =
       std::min(context_.now - give_up_timer_.progress_time(), context_.limits.give_up_timeout);
   const bool is_rack_outage = !IsRouteUsable(route);
