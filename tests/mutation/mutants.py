@@ -286,7 +286,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "datagram.data(), 1"),
     ],
     "cipher_nonce_has_the_datagram_kind": [
-        Edit("core/link/datagram_protector.cc", "nonce{datagram[1]}", "nonce{}"),
+        Edit("core/link/datagram_protector.cc", "nonce[0] = datagram[1];", ""),
     ],
     "session_needs_a_fresh_echo": [
         Edit("core/link/session.cc", "hello.echoed_offer == offer_",

@@ -1,11 +1,7 @@
 #include "core/link/datagram_protector.h"
 
-#include <gcrypt.h>
-
 #include <algorithm>
-#include <string>
 
-#include "base/errors.h"
 #include "core/link/keyed_hash.h"
 #include "core/wire/byte_io.h"
 
@@ -13,23 +9,19 @@ namespace suvi {
 namespace {
 
 constexpr size_t kTokenSize = kDatagramHeaderSize - kFixedHeaderSize;
-constexpr size_t kTagSize = kSealedHeaderSize - kFixedHeaderSize;
+// The authenticator of a sealed datagram is the synthetic part of its nonce, and then its tag.
+constexpr size_t kSyntheticNonceSize = crypto_shorthash_BYTES;
+constexpr size_t kTagOffset = kFixedHeaderSize + kSyntheticNonceSize;
+static_assert(kTagOffset + sizeof(AesGcm::Tag) == kSealedHeaderSize);
 
-// No datagram can cause such an error, and to continue could send plaintext.
-void CheckCipherCall(gcry_error_t error) {
-  if (error != 0)
-    throw OperationError(std::string("AES-256-GCM-SIV failed: ") + gcry_strerror(error));
-}
-
-gcry_cipher_hd_t CreateCipher() {
-  static const gcry_error_t initialization_error = [] {
-    gcry_check_version(nullptr);
-    return gcry_control(GCRYCTL_INITIALIZATION_FINISHED, 0);
-  }();
-  CheckCipherCall(initialization_error);
-  gcry_cipher_hd_t cipher = nullptr;
-  CheckCipherCall(gcry_cipher_open(&cipher, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_GCM_SIV, 0));
-  return cipher;
+// Its first 4 bytes are unique for a key, and never all zero: byte 1 of a datagram holds its kind.
+AesGcm::Nonce MakeNonce(uint64_t sequence, Bytes datagram) {
+  static_assert(DatagramProtector::kSequencesPerKey <= 1 << 24);
+  AesGcm::Nonce nonce{};
+  StoreInteger<uint32_t>(nonce.data(), sequence % DatagramProtector::kSequencesPerKey);
+  nonce[0] = datagram[1];
+  std::copy_n(&datagram[kFixedHeaderSize], kSyntheticNonceSize, &nonce[sizeof(uint32_t)]);
+  return nonce;
 }
 
 }  // namespace
@@ -37,10 +29,6 @@ gcry_cipher_hd_t CreateCipher() {
 Protection SelectProtection(const SwitchConfig& config, PortIndex port) {
   if (!config.IsRemote(port)) return Protection::kToken;
   return config.key == FabricKey{} ? Protection::kChecksum : Protection::kSealed;
-}
-
-void DatagramProtector::CipherDeleter::operator()(gcry_cipher_handle* cipher) const {
-  gcry_cipher_close(cipher);
 }
 
 void DatagramProtector::StartSession(const SessionSecret& secret) {
@@ -62,10 +50,12 @@ void DatagramProtector::Protect(uint64_t sequence, MutableBytes datagram) {
   if (protection_ == Protection::kChecksum) {
     StoreInteger<uint64_t>(authenticator, ComputeDatagramChecksum(sequence, datagram));
   } else if (protection_ == Protection::kSealed) {
-    gcry_cipher_hd_t cipher = PrepareCipher(sequence, datagram);
-    const MutableBytes payload = datagram.subspan(kSealedHeaderSize);
-    CheckCipherCall(gcry_cipher_encrypt(cipher, payload.data(), payload.size(), nullptr, 0));
-    CheckCipherCall(gcry_cipher_gettag(cipher, authenticator, kTagSize));
+    SelectKey(sequence);
+    WriteSyntheticNonce(datagram);
+    const AesGcm::Tag tag =
+        cipher_->Encrypt(MakeNonce(sequence, datagram), datagram.first(kFixedHeaderSize),
+                         datagram.subspan(kSealedHeaderSize));
+    std::ranges::copy(tag, &datagram[kTagOffset]);
   }
 }
 
@@ -81,11 +71,10 @@ std::optional<Bytes> DatagramProtector::Open(uint64_t sequence, Bytes datagram,
     is_valid = LoadInteger<uint64_t>(authenticator) == ComputeDatagramChecksum(sequence, datagram);
   } else {
     if (buffer.size() < payload.size()) buffer.resize(payload.size());
-    gcry_cipher_hd_t cipher = PrepareCipher(sequence, datagram);
-    CheckCipherCall(gcry_cipher_ctl(cipher, GCRYCTL_SET_DECRYPTION_TAG,
-                                    const_cast<uint8_t*>(authenticator), kTagSize));
-    is_valid = gcry_cipher_decrypt(cipher, buffer.data(), buffer.size(), payload.data(),
-                                   payload.size()) == 0;
+    SelectKey(sequence);
+    const AesGcm::Tag tag = cipher_->Decrypt(
+        MakeNonce(sequence, datagram), datagram.first(kFixedHeaderSize), payload, buffer.data());
+    is_valid = crypto_verify_16(tag.data(), &datagram[kTagOffset]) == 0;
     payload = Bytes(buffer).first(payload.size());
   }
   return is_valid ? std::optional(payload) : std::nullopt;
@@ -103,23 +92,23 @@ uint64_t DatagramProtector::ComputeDatagramChecksum(uint64_t sequence, Bytes dat
                          ComputeChecksum(datagram.first(kFixedHeaderSize), seed));
 }
 
-gcry_cipher_handle* DatagramProtector::PrepareCipher(uint64_t sequence, Bytes datagram) {
-  if (!cipher_) cipher_.reset(CreateCipher());
-  if (const uint64_t key_index = sequence / kSequencesPerKey; key_index != key_index_) {
-    std::array<uint8_t, sizeof key_index> index_bytes{};
-    StoreInteger<uint64_t>(index_bytes.data(), key_index);
-    const auto key = ComputeKeyedHash<32>(secret_, HashPurpose::kCipherKey, {index_bytes});
-    CheckCipherCall(gcry_cipher_setkey(cipher_.get(), key.data(), key.size()));
-    key_index_ = key_index;
-  }
-  // Each nonce replaces the handle's key by a derived one, which the reset undoes.
-  CheckCipherCall(gcry_cipher_reset(cipher_.get()));
-  // Byte 1 of a datagram holds its kind.
-  std::array<uint8_t, 12> nonce{datagram[1]};
-  StoreInteger<uint64_t>(&nonce[4], sequence);
-  CheckCipherCall(gcry_cipher_setiv(cipher_.get(), nonce.data(), nonce.size()));
-  CheckCipherCall(gcry_cipher_authenticate(cipher_.get(), datagram.data(), kFixedHeaderSize));
-  return cipher_.get();
+void DatagramProtector::SelectKey(uint64_t sequence) {
+  const uint64_t key_index = sequence / kSequencesPerKey;
+  if (key_index == key_index_) return;
+  std::array<uint8_t, sizeof key_index> index_bytes{};
+  StoreInteger<uint64_t>(index_bytes.data(), key_index);
+  cipher_ = AesGcm::Create(ComputeKeyedHash<32>(secret_, HashPurpose::kCipherKey, {index_bytes}));
+  nonce_key_ = ComputeKeyedHash<sizeof nonce_key_>(secret_, HashPurpose::kNonceKey, {index_bytes});
+  key_index_ = key_index;
+}
+
+// SipHash of the header and of the payload's GMAC. The GMAC is only a fast universal hash here: it
+// has a nonce that no datagram uses, and never leaves this function.
+void DatagramProtector::WriteSyntheticNonce(MutableBytes datagram) const {
+  const AesGcm::Tag hash = cipher_->Encrypt({}, datagram.subspan(kSealedHeaderSize), {});
+  std::array<uint8_t, kFixedHeaderSize + sizeof hash> input{};
+  std::ranges::copy(hash, std::copy_n(datagram.begin(), kFixedHeaderSize, input.begin()));
+  crypto_shorthash(&datagram[kFixedHeaderSize], input.data(), input.size(), nonce_key_.data());
 }
 
 }  // namespace suvi

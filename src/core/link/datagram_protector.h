@@ -4,9 +4,8 @@
 #include <optional>
 
 #include "core/config/switch_config.h"
+#include "core/link/aes_gcm.h"
 #include "core/wire/datagram.h"
-
-struct gcry_cipher_handle;
 
 namespace suvi {
 
@@ -14,7 +13,7 @@ namespace suvi {
 enum class Protection : uint8_t {
   kToken,     // Within one machine: 6 bytes that identify the session and cover nothing.
   kChecksum,  // Between machines without a key: XXH3-64 of the datagram, seeded by the session.
-  kSealed,    // Between machines: the tag of AES-256-GCM-SIV (RFC 8452), which also encrypts.
+  kSealed,    // Between machines: part of the nonce and the tag of AES-256-GCM, which encrypts.
 };
 
 Protection SelectProtection(const SwitchConfig& config, PortIndex port);
@@ -45,9 +44,9 @@ class DatagramProtector {
   // Writes header_size() bytes. Under kToken the datagram is then complete.
   void WriteHeader(DatagramKind kind, uint64_t sequence, uint16_t continuation_size,
                    uint8_t* destination) const;
-  // Fills in the authenticator, and encrypts in place. The kind and the sequence form the cipher's
-  // nonce. If it repeats, as in two copies of a memory snapshot, an observer learns only whether
-  // the two datagrams are identical.
+  // Fills in the authenticator, and encrypts in place. The cipher's nonce is the kind, the sequence
+  // and a keyed hash of the datagram. So if a sequence repeats, as in two copies of a memory
+  // snapshot, an observer learns only whether the two datagrams are identical.
   void Protect(uint64_t sequence, MutableBytes datagram);
   // Returns the payload if the authenticator is valid. It lies in `datagram` or in `buffer`.
   std::optional<Bytes> Open(uint64_t sequence, Bytes datagram, std::vector<uint8_t>& buffer);
@@ -55,19 +54,16 @@ class DatagramProtector {
   [[nodiscard]] IgnoreReason GetFailureReason() const;
 
  private:
-  struct CipherDeleter {
-    void operator()(gcry_cipher_handle* cipher) const;
-  };
-
   [[nodiscard]] uint64_t ComputeDatagramChecksum(uint64_t sequence, Bytes datagram) const;
-  // Returns the cipher with the key, nonce and associated data of this datagram.
-  gcry_cipher_handle* PrepareCipher(uint64_t sequence, Bytes datagram);
+  void SelectKey(uint64_t sequence);
+  void WriteSyntheticNonce(MutableBytes datagram) const;
 
   Protection protection_;
   PortIndex receiver_port_;
   SessionSecret secret_{};
-  std::unique_ptr<gcry_cipher_handle, CipherDeleter> cipher_;
-  // sequence / kSequencesPerKey of the key that cipher_ holds.
+  std::unique_ptr<AesGcm> cipher_;
+  std::array<uint8_t, 16> nonce_key_{};
+  // sequence / kSequencesPerKey of those two.
   std::optional<uint64_t> key_index_;
 };
 

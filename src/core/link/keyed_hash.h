@@ -17,6 +17,7 @@ enum class HashPurpose : uint8_t {
   kCipherKey,
   kHeartbeatKey,
   kSessionTag,
+  kNonceKey,
 };
 
 // Keyed BLAKE2b (RFC 7693) of `purpose` and the concatenated `parts`.

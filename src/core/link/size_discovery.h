@@ -20,7 +20,7 @@ class SizeDiscovery {
   // The UDP payload of a 576-byte IP packet. A link that cannot carry it is blocked.
   static constexpr size_t kMinSize = 548;
   // Between checks of a size that has passed before, and before a query without reply is repeated.
-  static constexpr int kCheckPeriods = 8;
+  static constexpr int kCheckPeriods = 9;
   // Consecutive losses that fail a size. The RFC's 3 would fail 2% of the sizes at 25% loss.
   // Failing kMinSize takes the link down, so that needs more.
   static constexpr int kMaxLossCount = 6;

@@ -4,7 +4,7 @@
 //            sender_nonce:16 receiver_nonce:16 zero:2 terms... mac:16 checksum:8
 //   heartbeat: see core/wire/heartbeat.h
 //   others   version:1 session_hint_and_kind:1 receiver_port:2 sequence:4 continuation_size:2
-//            authenticator:6|8|16 payload...
+//            authenticator:6|8|24 payload...
 //
 // The payloads of a link's kRecords datagrams form a stream of records. The first continuation_size
 // bytes of a payload belong to a record that began in an earlier one.
@@ -28,7 +28,7 @@ inline constexpr uint8_t kWireVersion = 5;
 inline constexpr size_t kFixedHeaderSize = 10;
 // The whole header within one machine, where the authenticator is a token; and a sealed one.
 inline constexpr size_t kDatagramHeaderSize = 16;
-inline constexpr size_t kSealedHeaderSize = 26;
+inline constexpr size_t kSealedHeaderSize = 34;
 inline constexpr size_t kHelloMacSize = 16;
 // The IPv4 and UDP headers around a datagram.
 inline constexpr size_t kUnderlayHeaderSize = 28;

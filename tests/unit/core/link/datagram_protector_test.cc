@@ -1,7 +1,6 @@
-#include <gcrypt.h>
-
 #include <set>
 
+#include "base/random.h"
 #include "connection_pair.h"
 #include "core/link/keyed_hash.h"
 #include "core/wire/byte_io.h"
@@ -37,7 +36,7 @@ TEST_P(ProtectionTest, CountsEveryFlippedBitTruncationAndReplay) {
 TEST_P(ProtectionTest, CarriesRecordsThatSpanDatagrams) {
   ConnectionPair pair(GetParam());
   pair.RunPeriods(2);
-  for (const size_t size : {7, 1445, 1446, 1447, 1454, 1455, 9000, 65535}) {
+  for (const size_t size : {7, 1437, 1438, 1439, 1454, 1455, 9000, 65535}) {
     EXPECT_TRUE(pair.CarriesRecords(size)) << size;
   }
 }
@@ -114,7 +113,7 @@ TEST(SealingTest, KindsWithEqualSequencesHaveDifferentNonces) {
 }
 
 // The authenticated header alone makes the ciphertexts of two kinds differ, so this test decrypts.
-TEST(SealingTest, NonceIsTheKindAndTheSequence) {
+TEST(SealingTest, NonceIsTheKindTheSequenceAndTheSyntheticPart) {
   const SessionSecret secret{1};
   DatagramProtector protector(Protection::kSealed, 0);
   protector.StartSession(secret);
@@ -124,19 +123,14 @@ TEST(SealingTest, NonceIsTheKindAndTheSequence) {
     Buffer datagram(100);
     protector.WriteHeader(kind, 5, 0, datagram.data());
     protector.Protect(5, datagram);
-    std::array<uint8_t, 12> nonce{datagram[1]};
-    StoreInteger<uint64_t>(&nonce[4], 5);
-    gcry_cipher_hd_t cipher = nullptr;
-    ASSERT_EQ(gcry_cipher_open(&cipher, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_GCM_SIV, 0), 0);
-    gcry_cipher_setkey(cipher, key.data(), key.size());
-    gcry_cipher_setiv(cipher, nonce.data(), nonce.size());
-    gcry_cipher_authenticate(cipher, datagram.data(), kFixedHeaderSize);
-    gcry_cipher_ctl(cipher, GCRYCTL_SET_DECRYPTION_TAG, &datagram[kFixedHeaderSize],
-                    kSealedHeaderSize - kFixedHeaderSize);
-    EXPECT_EQ(gcry_cipher_decrypt(cipher, &datagram[kSealedHeaderSize],
-                                  datagram.size() - kSealedHeaderSize, nullptr, 0),
-              0);
-    gcry_cipher_close(cipher);
+    AesGcm::Nonce nonce{datagram[1], 0, 0, 5};
+    std::copy_n(&datagram[kFixedHeaderSize], 8, &nonce[4]);
+    Buffer payload(datagram.size() - kSealedHeaderSize, 1);
+    const AesGcm::Tag tag = AesGcm::CreatePortable(key)->Decrypt(
+        nonce, Bytes(datagram).first(kFixedHeaderSize), Bytes(datagram).subspan(kSealedHeaderSize),
+        payload.data());
+    EXPECT_TRUE(std::ranges::equal(tag, Bytes(datagram).subspan(kFixedHeaderSize + 8, tag.size())));
+    EXPECT_EQ(payload, Buffer(payload.size()));
   }
 }
 
@@ -157,6 +151,53 @@ TEST(SealingTest, RepeatedSequenceRevealsNoCommonPartOfTwoPayloads) {
   }
   // One in 256 bytes is equal by chance.
   EXPECT_LT(equal_count, kSize / 50);
+}
+
+// Two tags under one nonce would reveal GCM's authentication key.
+TEST(SealingTest, RepeatedSequenceHasAnotherNonceIfAnyBitDiffers) {
+  constexpr size_t kSize = 300;
+  DatagramProtector protector(Protection::kSealed, 0);
+  protector.StartSession({1});
+  std::set<Buffer> nonces;
+  const auto add_datagram = [&](Buffer datagram, uint16_t continuation_size) {
+    protector.WriteHeader(DatagramKind::kRecords, 5, continuation_size, datagram.data());
+    protector.Protect(5, datagram);
+    EXPECT_TRUE(
+        nonces.emplace(&datagram[kFixedHeaderSize], &datagram[kFixedHeaderSize + 8]).second);
+  };
+  add_datagram(Buffer(kSize), 0);
+  add_datagram(Buffer(kSize), 1);
+  add_datagram(Buffer(kSize + 1), 0);
+  for (size_t bit = 8 * kSealedHeaderSize; bit < 8 * kSize; ++bit) {
+    Buffer datagram(kSize);
+    datagram[bit / 8] = 1 << bit % 8;
+    add_datagram(datagram, 0);
+  }
+}
+
+TEST(AesGcmTest, ImplementationsAgreeOnEverySize) {
+  Random random(1);
+  AesGcm::Key key{};
+  std::ranges::generate(key, std::ref(random));
+  const std::unique_ptr<AesGcm> fastest = AesGcm::Create(key);
+  const std::unique_ptr<AesGcm> portable = AesGcm::CreatePortable(key);
+  for (size_t size = 0; size < 2000; ++size) {
+    AesGcm::Nonce nonce{};
+    std::ranges::generate(nonce, std::ref(random));
+    Buffer plaintext(size);
+    std::ranges::generate(plaintext, std::ref(random));
+    ASSERT_EQ(fastest->Encrypt(nonce, plaintext, {}), portable->Encrypt(nonce, plaintext, {}));
+    Buffer ciphertext = plaintext;
+    Buffer portable_ciphertext = plaintext;
+    const AesGcm::Tag tag = fastest->Encrypt(nonce, key, ciphertext);
+    ASSERT_EQ(tag, portable->Encrypt(nonce, key, portable_ciphertext));
+    ASSERT_EQ(ciphertext, portable_ciphertext);
+    for (AesGcm* cipher : {fastest.get(), portable.get()}) {
+      Buffer decrypted(size + 1);
+      ASSERT_EQ(cipher->Decrypt(nonce, key, ciphertext, decrypted.data()), tag);
+      ASSERT_TRUE(std::ranges::equal(plaintext, Bytes(decrypted).first(size)));
+    }
+  }
 }
 
 TEST(SealingTest, LinkWithinOneMachineSendsNothingExtra) {

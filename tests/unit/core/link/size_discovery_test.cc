@@ -157,7 +157,7 @@ TEST_F(SizeDiscoveryTest, RandomLossKeepsTheSizeAndTheSession) {
     loss_fraction_ = loss_fraction;
     int full_size_count = 0;
     for (int sample = 0; sample < 200; ++sample) {
-      pair_.RunPeriods(50, 1446);
+      pair_.RunPeriods(50, 1438);
       full_size_count += pair_.left->underlay_mtu() == 1500 ? 1 : 0;
     }
     EXPECT_GE(full_size_count, loss_fraction < 0.5 ? 198 : 160) << loss_fraction;
@@ -169,9 +169,9 @@ TEST_F(SizeDiscoveryTest, CostsLittleOfTheProbeBudget) {
   constexpr int kPeriodCount = 4000;
   for (const size_t mtu : {1500, 1400}) {
     path_mtu_ = mtu;
-    pair_.RunPeriods(2 * SizeDiscovery::kMaxRaisePeriods, 1446);
+    pair_.RunPeriods(2 * SizeDiscovery::kMaxRaisePeriods, 1438);
     pair_.left->control_byte_count = 0;
-    pair_.RunPeriods(kPeriodCount, 1446);
+    pair_.RunPeriods(kPeriodCount, 1438);
     // The budget at 5 Mbit/s and 11 ms is 137 bytes a period.
     EXPECT_LT(pair_.left->control_byte_count, kPeriodCount * (mtu == 1500 ? 9 : 18));
   }
