@@ -50,8 +50,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const PortIndex port = flags & 1;
     const Bytes piece = input.ReadBytes(input.Read<uint8_t>());
     const std::vector<uint8_t> entries(piece.begin(), piece.end());
-    if ((flags & 2) != 0)
-      routes.flooder().ResetPeer(port, config.ports[port].neighbor_label, flags);
+    if ((flags & 2) != 0) routes.flooder().ResetPeer(port, config.ports[port].neighbor_label);
     routes.flooder().HandleUpdate(port, {flags / 32U, entries}, (flags & 4) != 0 ? timestamp : 0);
     for (uint32_t count = (flags & 24) == 24 ? FabricMap::kSweepPeriods : 1; count > 0; --count) {
       routes.UpdateRoutes();

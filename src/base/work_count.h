@@ -13,6 +13,8 @@ struct WorkCount {
   uint64_t timers = 0;
   // Hops chosen again for a record that waits, and source routes drawn.
   uint64_t route_computations = 0;
+  // Links of the map that searches have examined.
+  uint64_t scanned_map_edges = 0;
 };
 
 // It only grows. A reader takes the difference over one batch.

@@ -71,6 +71,9 @@ inline constexpr off_t kOwnerLockOffset = 0;
 inline constexpr off_t kSuccessorLockOffset = 1;
 
 // File names within the run directory. Sockets are named by number, so that their names are short.
+// The bytes of a ConfiguredGraph, which all switches map. It is replaced, and never changed.
+inline constexpr const char* kGraphFileName = "fabric.graph";
+
 inline std::string GetConfigFileName(const std::string& switch_name) {
   return switch_name + ".json";
 }

@@ -10,6 +10,7 @@
 #include "base/memory_map.h"
 #include "base/text_file.h"
 #include "base/version.h"
+#include "core/routing/configured_graph.h"
 #include "core/runtime/switch_limits.h"
 #include "daemon/control/switch_config_json.h"
 #include "daemon/custody_file.h"
@@ -27,6 +28,14 @@ namespace {
 // The default of 50 us is half the default link delay.
 constexpr Duration kTimerSlack = std::chrono::microseconds(1);
 
+// The graph only saves work, so a switch also starts without a valid one.
+std::shared_ptr<const ConfiguredGraph> LoadConfiguredGraph() try {
+  return std::make_shared<const ConfiguredGraph>(MemoryMap::OpenFile(kGraphFileName));
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s is not used: %s\n", kGraphFileName, error.what());
+  return nullptr;
+}
+
 // `successor_config_file` is null unless the process takes over a running switch.
 void RunSwitch(const std::filesystem::path& run_directory, const std::string& switch_name,
                bool is_check, const char* successor_config_file) {
@@ -43,6 +52,7 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   const MemoryMap state_map = MemoryMap::OpenFile(GetStateFileName(switch_name));
   const SharedState state(state_map.bytes());
   if (is_check) return static_cast<void>(std::fputs(kCheckResponse, stdout));
+  config.graph = LoadConfiguredGraph();
   GetProcessMemoryBudget() = MemoryBudget(config.addresses.rack_count());
   const size_t heap_size =
       ChooseHugePageHeapSize(config.is_tor(), config.addresses.rack_count(), GetMemoryLimit());

@@ -30,10 +30,11 @@ nlohmann::json FormatMapJson(const FabricMap& map) {
   for (const FabricMap::Node& node : map.nodes()) {
     if (!node.is_known) continue;
     nlohmann::json links = nlohmann::json::array();
+    const PortSet marked_ports = map.FindFormerlyDrainedPorts(map.GetNodeIndex(node.label));
     for (const FabricMap::Edge& edge : node.edges) {
-      const bool is_marked =
-          links.size() < kMaxLinksPerSwitch && node.formerly_drained_ports.contains(links.size());
-      links.push_back({{"neighbor", map.nodes()[edge.node].label}, {"grade", edge.own_grade}});
+      const bool is_marked = marked_ports.contains(links.size());
+      links.push_back(
+          {{"neighbor", map.nodes()[edge.node].label}, {"grade", node.GetOwnGrade(edge)}});
       if (is_marked) links.back()["is_formerly_drained"] = true;
     }
     switches.push_back({{"label", node.label},

@@ -146,13 +146,13 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(FLOODER, "received_count != expected_count", "false"),
     ],
     "digests_shorten_a_new_session": [
-        Edit(FLOODER, "peer.digests[key.bucket()] == digests_[key.bucket()]", "false"),
+        Edit(FLOODER, "peer.digest != digest_", "true"),
     ],
     "deleted_entry_is_requested_again": [
         Edit(FLOODER, "deletion_count_ > 0", "false"),
     ],
     "outage_needs_the_report_of_both_ends": [
-        Edit("core/routing/path_search.cc", "node.GetGrade()", "LinkGrade::kHealthy"),
+        Edit("core/routing/path_search.cc", "end.GetGrade()", "LinkGrade::kHealthy"),
     ],
     "loss_defers_the_last_resort": [
         Edit(MONITOR, "kMaxLossyOutagePeriods = 100", "kMaxLossyOutagePeriods = 0"),

@@ -1,9 +1,10 @@
-// Everything that one switch knows when it starts. It holds no map of the fabric.
+// Everything that one switch knows when it starts.
 #pragma once
 
 #include <netinet/in.h>
 
 #include <array>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,8 @@
 #include "core/config/settings.h"
 
 namespace suvi {
+
+class ConfiguredGraph;
 
 struct Endpoint {
   Ipv4Address address = 0;
@@ -86,6 +89,8 @@ struct SwitchConfig {
   RackId machine_first_rack = 0;
   // HashMachine of each rack's machine, according to this switch's file. Only a ToR has them.
   std::vector<uint32_t> rack_machine_hashes;
+  // May be null. It is stored apart from the rest, since a change of it needs no new process.
+  std::shared_ptr<const ConfiguredGraph> graph;
   Settings settings;
   // As of the start. A running switch reads SwitchContext::classes, which can change.
   ClassPlan classes;

@@ -2,13 +2,15 @@
 
 #include <deque>
 
+#include "base/work_count.h"
+
 namespace suvi {
 namespace {
 
-using NodeIndex = FabricMap::NodeIndex;
-
 bool IsUsableForTransit(const FabricMap& map, const FabricMap::Edge& edge) {
-  return edge.grade() <= LinkGrade::kDegraded && !map.nodes()[edge.node].is_transit_drained;
+  ++thread_work_count.scanned_map_edges;
+  const FabricMap::Node& node = map.nodes()[edge.node];
+  return edge.grade() <= LinkGrade::kDegraded && node.has_grades && !node.is_transit_drained;
 }
 
 // Returns, by node, whether it shares a biconnected component with this switch once `excluded` is
@@ -27,7 +29,7 @@ std::vector<bool> FindBiconnectedNodes(const FabricMap& map, NodeIndex excluded)
   visits[root] = {.order = 1, .lowest_order = 1};
   for (NodeIndex node = root;;) {
     Visit& visit = visits[node];
-    const std::vector<FabricMap::Edge>& edges = map.nodes()[node].edges;
+    const std::span edges = map.nodes()[node].edges;
     if (visit.next_edge_index == edges.size()) {
       if (node == root) break;
       node = visit.parent;

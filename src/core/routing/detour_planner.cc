@@ -36,21 +36,22 @@ DetourPlanner::DetourPlanner(const FabricMap& map) : map_(map) {}
 
 const PathSearch& DetourPlanner::GetSearch(RackId rack) const {
   const size_t rack_count = map_.GetMinRackCount(rack);
-  auto entry = searches_.find(rack_count);
-  if (entry == searches_.end())
-    entry = searches_.emplace(rack_count, Search{{map_, GetLinkCost}}).first;
-  auto& [paths, map_version] = entry->second;
-  if (std::exchange(map_version, map_.version()) != map_.version()) paths.Run(rack_count);
-  return paths;
+  PathSearch& search =
+      searches_
+          .try_emplace(rack_count, map_, GetLinkCost, PathSearch::Purpose::kRouting, rack_count)
+          .first->second;
+  search.Update();
+  return search;
 }
 
 DetourPlanner::Detour DetourPlanner::FindDetour(RackId rack) const {
-  const PathSearch::Paths& best = GetSearch(rack).GetBest(rack);
+  const PathSearch::Paths best = GetSearch(rack).GetBest(rack);
   return {GetPathGrade(best.cost), best.hop_count, best.first_hops};
 }
 
 bool DetourPlanner::IsSourceRouteTrusted(RoutedRecord record) const {
-  FabricMap::NodeIndex node = map_.own_index();
+  NodeIndex node = map_.own_index();
+  if (!map_.nodes()[node].has_grades) return false;
   for (size_t index = 0; index <= record.planned_count(); ++index) {
     const SwitchLabel label =
         index < record.planned_count() ? record.GetPlanned(index) : record.destination_rack();

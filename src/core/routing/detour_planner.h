@@ -32,14 +32,9 @@ class DetourPlanner {
   [[nodiscard]] bool IsSourceRouteTrusted(RoutedRecord record) const;
 
  private:
-  struct Search {
-    PathSearch paths;
-    uint64_t map_version = 0;
-  };
-
   const FabricMap& map_;
   // By FabricMap::GetMinRackCount.
-  mutable std::map<size_t, Search> searches_;
+  mutable std::map<size_t, PathSearch> searches_;
 };
 
 }  // namespace suvi

@@ -12,6 +12,7 @@
 #include "base/version.h"
 #include "core/config/settings_table.h"
 #include "core/config/values.h"
+#include "core/routing/configured_graph.h"
 #include "daemon/control/switch_config_json.h"
 #include "management/client/control_client.h"
 #include "management/launch/action_log.h"
@@ -45,6 +46,11 @@ void WriteManifest(const fs::path& directory, const Topology& topology,
   for (const SwitchConfig& config : local_configs) manifest["switches"].push_back(config.id);
   manifest["applied_file"] = FormatTopologyJson(applied_file);
   const fs::path temporary_path = directory / "fabric.partial";
+  if (!local_configs.empty() && local_configs.front().graph) {
+    const Bytes graph = local_configs.front().graph->bytes();
+    WriteTextFile(temporary_path, {reinterpret_cast<const char*>(graph.data()), graph.size()});
+    fs::rename(temporary_path, directory / kGraphFileName);
+  }
   WriteTextFile(temporary_path, manifest.dump());
   fs::rename(temporary_path, directory / kManifestFileName);
 }

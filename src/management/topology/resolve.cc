@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "core/config/settings_table.h"
+#include "core/routing/configured_graph.h"
 #include "management/topology/switch_labels.h"
 
 namespace suvi {
@@ -277,6 +278,8 @@ std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const Fabr
     configs.back().diameter = diameter;
     configs.back().rack_list_hashes = rack_list_hashes;
   }
+  const auto graph = std::make_shared<const ConfiguredGraph>(configs);
+  for (SwitchConfig& config : configs) config.graph = graph;
   AssignTiers(topology, configs);
   AssignSendGroups(topology, configs);
   AssignFirstRacks(topology, configs);

@@ -12,11 +12,11 @@ constexpr RackId kDestination = 1;
 
 // Returns the length of the shortest path from switch 0 whose links have at most `grade`.
 size_t ComputeDistance(const FabricMap& map, LinkGrade grade) {
-  std::set<FabricMap::NodeIndex> reached = {0};
+  std::set<NodeIndex> reached = {0};
   size_t distance = 0;
   for (; !reached.contains(kDestination); ++distance) {
     if (distance == map.nodes().size()) return kUnreachable;
-    for (const FabricMap::NodeIndex node : std::set(reached)) {
+    for (const NodeIndex node : std::set(reached)) {
       for (const FabricMap::Edge& edge : map.nodes()[node].edges) {
         if (edge.grade() <= grade) reached.insert(edge.node);
       }

@@ -15,9 +15,16 @@ void ExpectExactMaps(const MapNetwork& network) {
     return std::pair(node.incarnation, edges);
   };
   for (const auto& [label, entry] : network.switches) {
-    ASSERT_EQ(entry.map->flooder().entry_count(), 2 * network.switches.size()) << label;
-    ASSERT_EQ(entry.map->nodes().size(), network.switches.size()) << label;
+    ASSERT_EQ(entry.map->flooder().CountEntries(), 2 * network.switches.size()) << label;
+    ASSERT_EQ(std::ranges::count_if(entry.map->nodes(), &FabricMap::Node::is_known),
+              network.switches.size())
+        << label;
     for (const FabricMap::Node& node : entry.map->nodes()) {
+      // Only a configured graph keeps the index of a switch that has left.
+      if (!node.is_known && node.edges.empty() && entry.config.graph &&
+          entry.config.graph->FindIndex(node.label)) {
+        continue;
+      }
       const FabricMap& origin = *network.switches.at(node.label).map;
       ASSERT_EQ(describe_node(*entry.map, node),
                 describe_node(origin, origin.nodes()[origin.own_index()]))
@@ -46,7 +53,7 @@ SwitchLabel DrawSwitch(MapNetwork& network) {
 
 TEST(FabricMapTest, ConvergesAfterLossesRestartsAndReplacements) {
   constexpr SwitchLabel kSwitchCount = 10;
-  for (uint64_t seed = 1; seed <= 50; ++seed) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
     SCOPED_TRACE(seed);
     MapNetwork network(seed);
     Random& random = network.random;
@@ -54,8 +61,11 @@ TEST(FabricMapTest, ConvergesAfterLossesRestartsAndReplacements) {
       for (uint64_t link = 0; link <= seed % 2; ++link)
         network.AddLink(label, random.DrawBelow(label));
     }
+    if (seed % 3 != 0) network.ConfigureGraph();
     network.StartAllSwitches();
     for (int step = 0; step < 30; ++step) {
+      // Restarted switches then have no graph, the first one, or any later one.
+      if (seed % 3 == 1) network.ConfigureGraph();
       const SwitchLabel label = DrawSwitch(network);
       // Few labels, so that a switch returns while only some maps have forgotten it.
       const SwitchLabel new_label = MapNetwork::kRackCount + random.DrawBelow(8);
@@ -123,6 +133,7 @@ class LargeMapTest : public testing::Test {
       const SwitchLabel parent = kFirstParent + leaf % 16;
       for (const int label : {+leaf, +kRoot, kRoot + 1}) network_.AddLink(label, parent);
     }
+    network_.ConfigureGraph();
     network_.StartAllSwitches();
     network_.RunPeriods(15);
   }
@@ -133,7 +144,7 @@ class LargeMapTest : public testing::Test {
   MapNetwork network_;
 };
 
-TEST_F(LargeMapTest, EachLinkOfARestartedSwitchCarriesOnlyAPartOfTheMap) {
+TEST_F(LargeMapTest, EachNeighborSendsARestartedSwitchOnlyAPartOfTheMap) {
   const size_t map_size = GetLeafLinkSize();
   network_.StartSwitch(kRoot);
   network_.RunPeriods(10);
@@ -142,7 +153,8 @@ TEST_F(LargeMapTest, EachLinkOfARestartedSwitchCarriesOnlyAPartOfTheMap) {
   for (size_t port = 0; port < root.ports.size(); ++port) {
     const MapNetwork::Switch& parent = network_.switches[root.config.ports[port].neighbor_label];
     EXPECT_LT(parent.ports[parent.FindPort(kRoot)].sent_size, map_size / 2);
-    EXPECT_LT(root.ports[port].sent_size, map_size / 2);
+    // Each parent has subscribed to the other groups at both roots.
+    EXPECT_LT(root.ports[port].sent_size, map_size);
   }
 }
 

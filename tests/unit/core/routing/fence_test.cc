@@ -42,7 +42,7 @@ class FenceTest : public testing::Test {
     MapNetwork::Switch& tor = network_.switches.at(0);
     tor.config.endpoint.address = address;
     tor.map = std::make_unique<FabricMap>(tor.config, network_.random());
-    tor.map->flooder().ResetPeer(0, 10, 0);
+    tor.map->flooder().ResetPeer(0, 10);
   }
 
   MapNetwork network_;

@@ -46,11 +46,15 @@ class ExhaustedFlooderTest : public testing::Test {
     flooder_.HandleUpdate(0, {sent_count_, Bytes(buffer).first(writer.size())}, sent_count_);
   }
 
-  MapFlooder flooder_{kOwnLabel, 1,
+  ConfiguredGraph graph_;
+  MapFlooder flooder_{graph_,
+                      kOwnLabel,
+                      1,
                       [this](SwitchLabel origin, MapEntryKind kind) {
                         return std::ranges::equal(flooder_.GetBody(origin, kind), kUrgentBody);
                       },
-                      [](const MapEntry&) { return false; }, [](const MapEntry&) {}};
+                      [](const MapEntry&) { return false; },
+                      [](const MapEntry&) {}};
   std::multiset<SwitchLabel> sent_origins_;
   uint64_t sent_count_ = 0;
   uint64_t own_sequence_ = 0;

@@ -44,14 +44,18 @@ class MapNetwork {
     neighbors[second].insert(first);
   }
 
+  // Gives the current `neighbors` to the switches that start from now on.
+  void ConfigureGraph() {
+    for (SwitchLabel rack = 0; rack < kRackCount; ++rack) neighbors[rack];
+    std::vector<SwitchConfig> configs;
+    for (const auto& [label, labels] : neighbors) configs.push_back(MakeConfig(label));
+    graph = std::make_shared<ConfiguredGraph>(configs);
+  }
+
   // Starts a new process for `label`, with its current `neighbors`.
   void StartSwitch(SwitchLabel label) {
-    Switch& entry = switches[label] = {};
-    entry.config.id = entry.config.label = label;
-    entry.config.addresses.first_hosts.resize(kRackCount + 1);
-    for (const SwitchLabel neighbor : neighbors[label]) {
-      entry.config.ports.push_back({.neighbor_label = neighbor});
-    }
+    Switch& entry = switches[label] = {MakeConfig(label)};
+    entry.config.graph = graph;
     entry.ports.resize(entry.config.ports.size());
     entry.links.assign(entry.ports.size(), {.grade = LinkGrade::kHealthy});
     entry.map = std::make_unique<FabricMap>(entry.config, /*incarnation=*/random());
@@ -100,9 +104,18 @@ class MapNetwork {
   double period_size = kPeriodSize;
   // The topology, which running switches may not have yet.
   std::map<SwitchLabel, std::set<SwitchLabel>> neighbors;
+  std::shared_ptr<const ConfiguredGraph> graph;
   std::map<SwitchLabel, Switch> switches;
 
  private:
+  SwitchConfig MakeConfig(SwitchLabel label) {
+    SwitchConfig config{.id = label, .label = label};
+    config.addresses.first_hosts.resize(kRackCount + 1);
+    for (const SwitchLabel neighbor : neighbors[label])
+      config.ports.push_back({.neighbor_label = neighbor});
+    return config;
+  }
+
   template <typename Visitor>
   void ForEachSession(const Switch& entry, Visitor visit) {
     for (size_t port = 0; port < entry.ports.size(); ++port) {
@@ -117,8 +130,8 @@ class MapNetwork {
 
   void StartSessions(Switch& entry) {
     ForEachSession(entry, [&](PortIndex port, Switch& peer, PortIndex peer_port) {
-      entry.map->flooder().ResetPeer(port, peer.config.label, peer_port);
-      peer.map->flooder().ResetPeer(peer_port, entry.config.label, port);
+      entry.map->flooder().ResetPeer(port, peer.config.label);
+      peer.map->flooder().ResetPeer(peer_port, entry.config.label);
       peer.ports[peer_port] = {};
     });
   }

@@ -90,7 +90,7 @@ TEST_F(MapRevisionTest, ProxyRepeatsNoDrainThatHasEnded) {
       {.label = 0, .is_transit_drained = true, .links_in_service = {{10, true}}});
   RunPeriods();
   EXPECT_EQ(GetMap(1).FindEdge(0, 10)->own_grade, LinkGrade::kRemoved);
-  EXPECT_TRUE(GetNode(1, 0).formerly_drained_ports.contains(0));
+  EXPECT_TRUE(GetMap(1).FindFormerlyDrainedPorts(0).contains(0));
   EXPECT_TRUE(GetNode(1, 0).is_transit_drained);
 }
 
@@ -102,7 +102,7 @@ TEST_F(MapRevisionTest, FormerDrainIsFloodedBesideTheGrade) {
   tor.map->OriginateGrades(tor.links, /*is_transit_drained=*/false, ports);
   RunPeriods();
   EXPECT_EQ(GetMap(1).FindEdge(0, 11)->own_grade, LinkGrade::kDown);
-  EXPECT_EQ(GetNode(1, 0).formerly_drained_ports, ports);
+  EXPECT_EQ(GetMap(1).FindFormerlyDrainedPorts(0), ports);
 }
 
 }  // namespace
