@@ -60,7 +60,7 @@ class AgeTracker {
       if (config.is_tor()) ages.push_back(age);
     }
     const PortIndex upstream_port =
-        (PortSet(UINT64_MAX) - routes.GetRoute(rack_).shortest_hops).front();
+        (PortSet::MakeFull() - routes.GetRoute(rack_).shortest_hops).front();
     if (upstream_port >= config.ports.size()) return;
     const Block block = GetBlock(routes.GetExchange(upstream_port).advertised());
     measurement_times_[config.id][block] = fabric_.now() - best.second;

@@ -25,7 +25,8 @@ using Incarnation = uint32_t;
 
 inline constexpr size_t kMaxSwitchCount = 8192;
 inline constexpr size_t kMaxRackCount = 4096;
-inline constexpr size_t kMaxLinksPerSwitch = 64;
+// A PortIndex must also hold the count, and a value for no port.
+inline constexpr size_t kMaxLinksPerSwitch = 254;
 inline constexpr size_t kMaxHostsPerRack = 128;
 // Of the shortest paths in a topology file.
 inline constexpr size_t kMaxTopologyHopCount = 15;

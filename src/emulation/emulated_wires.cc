@@ -104,7 +104,7 @@ void EmulatedWires::SampleHeader(const Packet& packet, RoutedRecord record) {
                       .port = packet.hop.port,
                       .fallback = packet.hop.fallback,
                       .omitted_count = static_cast<uint16_t>(record.visited_count() - count),
-                      .usable_ports = packet.usable_ports.bits(),
+                      .usable_ports = packet.usable_ports,
                       .visited_count = static_cast<uint8_t>(count),
                       .traffic_class = record.traffic_class()};
   for (size_t index = 0; index < sample.visited_count; ++index) {

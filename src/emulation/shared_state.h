@@ -126,7 +126,7 @@ struct HeaderSample {
   std::optional<FallbackReason> fallback;
   // The switches that follow visited[0] in the header, and for which `visited` has no room.
   uint16_t omitted_count;
-  // Bit N is set if the sending switch considered port N usable for this copy.
+  // PortSet::bits of the ports that the sending switch considered usable for this copy.
   uint64_t usable_ports;
   // The switches that the header lists, from the ingress ToR to the sending switch.
   uint8_t visited_count;

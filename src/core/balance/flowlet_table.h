@@ -11,15 +11,15 @@ namespace suvi {
 struct Flowlet {
   // The entry is live until then, in the ticks of its HopSelector.
   uint64_t expiry_tick : 48;
-  // The parity of the epoch of its latest packet at the ingress ToR.
-  uint64_t epoch : 1;
   uint64_t id : 8;
-  uint64_t port : 6;
-  // The flow has passed elephant_threshold without an idle gap.
-  uint64_t is_split : 1;
+  uint64_t port : 8;
   uint32_t flow_hash;
   // Bytes that the flowlet has carried, or packets since it was split.
-  uint32_t size;
+  uint32_t size : 30;
+  // The parity of the epoch of its latest packet at the ingress ToR.
+  uint32_t epoch : 1;
+  // The flow has passed elephant_threshold without an idle gap.
+  uint32_t is_split : 1;
 };
 static_assert(sizeof(Flowlet) == 16);
 

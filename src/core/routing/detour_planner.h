@@ -15,7 +15,7 @@ class DetourPlanner {
     // That of their worst link: kHealthy for kDegraded too, and kDown for any silence or no path.
     LinkGrade grade;
     uint16_t hop_count;
-    PortSet first_hops;
+    CompactPortSet first_hops;
   };
 
   explicit DetourPlanner(const FabricMap& map);

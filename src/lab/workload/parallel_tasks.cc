@@ -1,10 +1,8 @@
 #include "lab/workload/parallel_tasks.h"
 
 #include <algorithm>
-#include <atomic>
-#include <future>
-#include <vector>
 
+#include "base/parallel.h"
 #include "management/topology/core_count.h"
 
 namespace suvi {
@@ -22,16 +20,7 @@ void RunInParallel(size_t element_count, size_t task_count,
   size_t thread_count =
       std::min({element_count / kMinElementsPerThread, task_count, kMaxThreadCount});
   if (thread_count > 1) thread_count = std::min(thread_count, GetWorkerCount());
-  std::atomic<size_t> next_index = 0;
-  const auto run_tasks = [&] {
-    for (size_t index = next_index++; index < task_count; index = next_index++) task(index);
-  };
-  std::vector<std::future<void>> workers;
-  while (workers.size() + 1 < thread_count) {
-    workers.push_back(std::async(std::launch::async, run_tasks));
-  }
-  run_tasks();
-  for (std::future<void>& worker : workers) worker.get();
+  RunOnThreads(thread_count, task_count, task);
 }
 
 void RunInParallel(size_t element_count, std::initializer_list<std::function<void()>> tasks) {

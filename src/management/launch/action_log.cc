@@ -27,7 +27,7 @@ struct Ring {
     // 1 + the index of the entry, once `text` has it.
     std::atomic<uint64_t> number;
     // Ends with a zero byte.
-    std::array<char, 632> text;
+    std::array<char, 248 + 6 * kMaxLinksPerSwitch> text;
   };
 
   std::atomic<uint64_t> count;

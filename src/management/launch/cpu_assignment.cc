@@ -29,6 +29,12 @@ std::vector<int> ListAllowedCpus() {
   return cpus;
 }
 
+size_t CountStartThreads(size_t switch_count) {
+  // Each takes about a millisecond.
+  constexpr size_t kMinSwitchesPerThread = 32;
+  return std::min(switch_count / kMinSwitchesPerThread, ListAllowedCpus().size());
+}
+
 bool ArePacked(size_t switch_count, size_t cpu_count) {
   return switch_count >= kMinSwitchesPerPinnedCpu * cpu_count;
 }

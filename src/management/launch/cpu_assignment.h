@@ -11,6 +11,9 @@ namespace suvi {
 // Returns the processors in this thread's affinity mask.
 std::vector<int> ListAllowedCpus();
 
+// The threads that create the files or the processes of `switch_count` switches.
+size_t CountStartThreads(size_t switch_count);
+
 // Whether so many switches share each processor that they are pinned and weighted.
 bool ArePacked(size_t switch_count, size_t cpu_count);
 

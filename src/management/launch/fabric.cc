@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "base/parallel.h"
 #include "base/text_file.h"
 #include "base/version.h"
 #include "core/config/settings_table.h"
@@ -135,7 +136,9 @@ Fabric Fabric::Create(const fs::path& directory, const Topology& topology, const
                       std::span<const SwitchConfig> local_configs,
                       const std::vector<std::vector<int>>& cpus) {
   const TopologyRevision revision{topology.generation, ComputeTopologyDigest(topology)};
-  for (const SwitchConfig& config : local_configs) CreateSwitchFiles(directory, config, revision);
+  RunOnThreads(CountStartThreads(local_configs.size()), local_configs.size(), [&](size_t index) {
+    CreateSwitchFiles(directory, local_configs[index], revision);
+  });
   CreateActionLog(directory);
   WriteManifest(directory, topology, local_configs, cpus, file);
   return ReadManifest(directory);

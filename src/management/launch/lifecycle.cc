@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "base/parallel.h"
 #include "base/text_file.h"
 #include "core/config/settings_table.h"
 #include "daemon/daemon_interface.h"
@@ -201,10 +202,13 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
     }
     WaitForHolders(directory);
     if (options.on_created) options.on_created(directory);
-    for (size_t index = 0; index < switches.size(); ++index) {
-      if (options.on_progress) options.on_progress("spawning switches", index, switches.size());
-      fabric.GetProcess(switches[index]).Spawn(fabric.MakeSpawnOptions(switches[index]));
-    }
+    RunOnThreads(CountStartThreads(switches.size()), switches.size(),
+        [&](size_t index) {
+          fabric.GetProcess(switches[index]).Spawn(fabric.MakeSpawnOptions(switches[index]));
+        },
+        [&](size_t index) {
+          if (options.on_progress) options.on_progress("spawning switches", index, switches.size());
+        });
     lock.Release();
     WaitUntilReady(fabric, options);
     return fabric;

@@ -116,7 +116,7 @@ links: ["a:m", "m:b"])",
 bool IsStarvedTorRemoved(std::string_view loss, bool is_loss_first) {
   std::string switches = "{name: a, hosts: 1}, {name: b, hosts: 1}";
   std::string links = "'a:b'";
-  for (size_t index = 1; index < kMaxLinksPerSwitch; ++index) {
+  for (size_t index = 1; index < 64; ++index) {
     switches += fmt::format(", {{name: s{}}}", index);
     links += fmt::format(", 'b:s{}'", index);
   }

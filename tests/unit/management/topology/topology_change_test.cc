@@ -90,7 +90,7 @@ TEST(TopologyChangeTest, RefusesWithTheReason) {
 
 TEST(SwitchLabelsTest, AreDistinctAndSurviveEachNewPod) {
   std::map<std::string, SwitchLabel> labels_by_name;
-  for (uint32_t pod_count = 1; pod_count <= kMaxLinksPerSwitch; ++pod_count) {
+  for (uint32_t pod_count = 1; pod_count <= 64; ++pod_count) {
     const Topology topology = BuildClos({pod_count, 2, 16, 8, 1, Rate::FromBitsPerSecond(1e6)});
     const SwitchLabels labels(topology);
     for (size_t id = 0; id < topology.switches.size(); ++id) {
