@@ -146,10 +146,14 @@ void Ingress::UpdatePaths() {
     if (rack == context_.config.id) continue;
     Rack& path = paths_[rack];
     const bool was_trusted = path.is_trusted();
-    if (path.RecordRoute(router_.GetRouteStatus(rack), router_.GetIncarnation(rack), context_.now))
-      RequestAnswer({{static_cast<RackId>(rack), 0}});
+    bool is_released = false;
+    if (path.RecordRoute(router_.GetRouteStatus(rack), router_.GetIncarnation(rack),
+                         context_.now)) {
+      is_released = path.AcceptAliveTime(router_.GetAliveTime(rack), context_);
+      if (!is_released) RequestAnswer({{static_cast<RackId>(rack), 0}});
+    }
     const bool has_lost_trust = was_trusted && !path.is_trusted();
-    if (!std::exchange(path.has_unused_answer, false) && !has_lost_trust) continue;
+    if (!std::exchange(path.has_unused_answer, false) && !has_lost_trust && !is_released) continue;
     ForEachChannelTo(rack, [&](IngressChannel& channel) {
       if (has_lost_trust) channel.HandleUntrustedRoute();
       path.has_unused_answer |= channel.has_unused_answer();

@@ -9,6 +9,9 @@ namespace {
 // An answer that is later than usual thus covers at most 45 periods. A packet that is sent 50 after
 // its destination's death must arrive, even after a wipe.
 constexpr int kMaxLateRoundTripPeriods = 20;
+// The same promise bounds the age of the evidence that replaces a first answer. The remainder is for
+// the map to report a later incarnation.
+constexpr int kMaxAliveAgePeriods = 30;
 // After this long without a request, the next one has no delay.
 constexpr int kRequestBackoffPeriods = 256;
 
@@ -25,6 +28,15 @@ bool RackPath::RecordRoute(RouteStatus route, Incarnation advertised, TimePoint 
     if (advertised != answered_incarnation) ForgetIncarnation(now);
   }
   return is_trusted() && std::exchange(is_incarnation_new, false) && is_silent;
+}
+
+bool RackPath::AcceptAliveTime(TimePoint alive_time, const SwitchContext& context) {
+  if (std::exchange(has_had_incarnation, true) || context.custody->is_recovered() ||
+      alive_time < context.now - kMaxAliveAgePeriods * context.config.probe_period()) {
+    return false;
+  }
+  is_silent = is_request_due = false;
+  return true;
 }
 
 // A route that keeps flapping voids each answer, so the delay doubles until it outlasts the flaps.

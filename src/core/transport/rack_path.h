@@ -24,6 +24,10 @@ struct RackPath {
   // Call whenever either argument may have changed; they are as RecordRouter returns them. Returns
   // true once for each new incarnation that has a trusted route and has not answered.
   bool RecordRoute(RouteStatus route, Incarnation advertised, TimePoint now);
+  // Call it when RecordRoute has returned true. The advertised incarnation ran at `alive_time`.
+  // Returns true if that stands in for its answer: only for the first trusted route, and only if
+  // it is recent. Otherwise each ToR of a new fabric would ask every other one.
+  bool AcceptAliveTime(TimePoint alive_time, const SwitchContext& context);
   // The ToR may have restarted unnoticed before `now`.
   void RequireAnswer(TimePoint now) {
     is_silent = is_request_due = true;
@@ -70,6 +74,8 @@ struct RackPath {
   bool is_request_due = false;
   // The route has not been trusted since advertised_incarnation changed.
   bool is_incarnation_new = false;
+  // AcceptAliveTime has been called.
+  bool has_had_incarnation = false;
   ReorderWindow reorder_window;
   RequestBudget request_budget;
   // The host ports whose channels `request_budget` has refused.
