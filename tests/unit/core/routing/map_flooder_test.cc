@@ -101,6 +101,25 @@ TEST_F(ExhaustedFlooderTest, EndlessUrgentChangesStarveNoOrdinaryOne) {
   EXPECT_GE(sent_origins_.count(kOtherLabel), kUrgentCount - 1);
 }
 
+TEST(MapFlooderTest, DelayOfAProbeMakesNoEntryLookMoreRecent) {
+  const ConfiguredGraph graph;
+  MapFlooder flooder(
+      graph, kOwnLabel, 1, [](SwitchLabel, MapEntryKind) { return false; },
+      [](const MapEntry&) { return false; }, [](const MapEntry&) {});
+  const TimePoint start_time(std::chrono::seconds(100));
+  const auto get_time = [&](uint64_t timestamp) { return start_time + ProbeTicks(timestamp); };
+  flooder.ResetPeer(0, kOtherLabel, start_time);
+  for (const uint64_t timestamp : {1000, 9000}) flooder.BuildUpdate(0, timestamp, get_time(timestamp));
+  uint64_t sequence = 0;
+  for (const uint64_t echo : {0, 1000}) {
+    std::array<uint8_t, kMaxMapEntrySize> buffer;
+    ByteWriter writer(buffer.data());
+    WriteMapEntry({.origin = 7, .sequence = ++sequence, .body = kOrdinaryBody, .age_s = 2}, writer);
+    flooder.HandleUpdate(0, {0, Bytes(buffer).first(writer.size())}, echo);
+    EXPECT_EQ(flooder.GetAliveTime(7), get_time(echo) - std::chrono::seconds(2));
+  }
+}
+
 // Returns the periods after which the ToR 0 learns of an outage at the ToR 1, three links away.
 // Each of `duplicate_count` switches runs twice, and each instance has removed the other's link.
 size_t MeasureFloodPeriods(SwitchLabel duplicate_count) {
