@@ -53,6 +53,7 @@ IngressChannel& Ingress::GetChannel(ChannelKey key) {
   auto& [identity, channel] = GetDestination(key);
   if (channel == nullptr) {
     identity.next_sequence = std::max(identity.next_sequence, first_sequence_);
+    ++paths_[key.host.rack].channel_count;
     channel = channels_.Create(IngressChannel::Environment{context_, router_, ledger_, sender_pool_,
                                                            drop_budget_, stalls_},
                                key, identity, paths_[key.host.rack],
@@ -130,6 +131,7 @@ void Ingress::ResumeDeferredRequests(RackId rack) {
 void Ingress::HandleRouteChange() {
   for (size_t rack = 0; rack < paths_.size(); ++rack) {
     const Rack& path = paths_[rack];
+    if (path.channel_count == 0) continue;
     if (path.is_trusted() && router_.GetRouteStatus(rack) == RouteStatus::kTrusted &&
         router_.GetIncarnation(rack) == path.advertised_incarnation) {
       continue;
@@ -234,6 +236,7 @@ void Ingress::RunTimers() {
     channel.SaveWindow();
     GetDestination(channel.key()).channel = nullptr;
     if (channel.class_order() != nullptr) ReleaseClassOrder(channel.destination());
+    --paths_[channel.destination().rack].channel_count;
     channels_.Destroy(&channel);
   });
 }

@@ -75,6 +75,7 @@ class Ingress {
 
     // Scheduled channels that wait for room in the rack's window.
     ChannelQueue waiting_channels;
+    uint32_t channel_count = 0;
   };
 
   [[nodiscard]] HostIndex GetHostIndex(HostLocation host) const {
@@ -91,6 +92,7 @@ class Ingress {
   }
   template <typename Visitor>
   void ForEachChannelTo(RackId rack, Visitor visit) {
+    if (paths_[rack].channel_count == 0) return;
     const size_t host_count = context_.config.addresses.GetHostCount(rack);
     for (size_t port = 0; port < host_count; ++port) {
       ForEachChannelTo(HostLocation{rack, static_cast<HostPortIndex>(port)}, visit);
