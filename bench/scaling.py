@@ -68,9 +68,14 @@ class Fabric:
                    for pid in self.pids.values()) / 1e9
 
     def read_memory_mb(self, prefix: str) -> list[float]:
-        """Return the proportional set size of each switch whose name has `prefix`."""
-        return [int(Path(f"/proc/{pid}/smaps_rollup").read_text().split("Pss:")[1].split()[0]) / 1e3
+        """Return the anonymous memory of each switch whose name has `prefix`."""
+        return [int(Path(f"/proc/{pid}/status").read_text().split("RssAnon:")[1].split()[0]) / 1e3
                 for name, pid in self.pids.items() if name.startswith(prefix)]
+
+    def read_file_gb(self) -> float:
+        """Return the space of the run directory's files, which is RAM too."""
+        usage = subprocess.check_output(["du", "-sLk", self.environment["SUVI_RUN_DIR"]], text=True)
+        return int(usage.split()[0]) * 1024 / 1e9
 
     def sample_cpu(self, sample_count: int) -> list[float]:
         """Return the CPU seconds per period, for each SAMPLE_PERIODS."""
@@ -112,7 +117,8 @@ def measure_fabric(fabric: Fabric, failures: list[str]) -> dict[str, float]:
     idle_s = statistics.median(fabric.sample_cpu(IDLE_SAMPLE_COUNT))
     results |= {"Idle CPU s per period": idle_s,
                 "Idle CPU us per period and switch": 1e6 * idle_s / len(fabric.pids),
-                "Memory, GB": sum(fabric.read_memory_mb("")) / 1e3}
+                "Memory, GB": sum(fabric.read_memory_mb("")) / 1e3,
+                "Files, GB": fabric.read_file_gb()}
     for role in ("tor", "agg", "spine"):
         results[f"Memory of each {role}, MB"] = statistics.mean(fabric.read_memory_mb(role))
     for name in failures:
