@@ -5,6 +5,7 @@
 
 #include "core/wire/byte_io.h"
 #include "core/wire/ipv4.h"
+#include "daemon/io/class_connection.h"
 #include "daemon/io/socket_calls.h"
 #include "lab/workload/class_queues.h"
 
@@ -44,12 +45,14 @@ HostConnection::HostConnection(TrafficHost& host, std::string socket_path, Rate 
     : host_(host),
       socket_path_(std::move(socket_path)),
       send_buffer_size_(GetSendBufferSize(link_rate, batch_interval)),
-      batch_interval_(batch_interval), separate_classes_(0) {}
+      batch_interval_(batch_interval),
+      separate_classes_(host.GetSeparateClasses()) {}
 
-FileDescriptor HostConnection::Connect(TrafficClass /*traffic_class*/) const {
+FileDescriptor HostConnection::Connect(TrafficClass traffic_class) const {
   FileDescriptor connection(
       CheckSystemCall(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
   SetSocketOption(connection, SOL_SOCKET, SO_SNDBUF, send_buffer_size_);
+  if (traffic_class != kDefaultClass) BindClassAddress(connection, traffic_class);
   if (ConnectUnixSocket(connection, socket_path_) == 0) return connection;
   // The ToR is dead or starting, or its backlog is full.
   if (errno != ECONNREFUSED && errno != ENOENT && errno != EAGAIN) {
@@ -100,8 +103,8 @@ void HostConnection::ReadFrames(TimePoint now, MutableBytes buffer) {
 
 size_t HostConnection::Output::Send(Bytes frames) {
   // After an error the frames wait, and ReadFrames notices the end of the main connection.
-  const ssize_t size = send(socket.get(), frames.data() + written_size,
-                            frames.size() - written_size, MSG_NOSIGNAL);
+  const ssize_t size =
+      send(socket.get(), frames.data() + written_size, frames.size() - written_size, MSG_NOSIGNAL);
   if (size > 0) written_size += size;
   size_t complete_size = written_size == frames.size() ? written_size : 0;
   while (const size_t record_size =
@@ -150,7 +153,8 @@ void HostConnection::WriteFrames(TimePoint now, MutableBytes buffer) {
       const uint32_t frame_size = host_.WriteFrame(now, buffer.subspan(size + kLengthPrefixSize));
       StoreInteger<uint32_t>(&buffer[size], frame_size);
       size += kLengthPrefixSize + frame_size;
-    } while (size + kLengthPrefixSize + kMaxHostFrameBytes <= buffer.size() && select_output() == index);
+    } while (size + kLengthPrefixSize + kMaxHostFrameBytes <= buffer.size() &&
+             select_output() == index);
     const Bytes rest = buffer.first(size).subspan(Send(*index, buffer.first(size)));
     outputs_[*index].unsent_frames.assign(rest.begin(), rest.end());
     if (!rest.empty()) paused_outputs_ |= GetClassBit(*index);
