@@ -145,7 +145,8 @@ TimePoint EmulatedSwitch::FinishBatch() {
   Parts& parts = *parts_;
   parts.core.SetTransitDrained(parts.state.is_drained().Get(parts.now));
   for (size_t port = 0; port < parts.config.host_ports.size(); ++port) {
-    parts.wires.waits().RecordHostState(port, !parts.core.GetHostPort(port).CanAcceptFrame());
+    parts.wires.waits().RecordHostState(
+        port, kAllClasses & ~parts.core.GetHostPort(port).GetAcceptedClasses());
   }
   TimePoint deadline = parts.core.FinishBatch();
   deadline = std::min(

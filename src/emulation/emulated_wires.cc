@@ -106,7 +106,10 @@ void EmulatedWires::SampleHeader(const Packet& packet, RoutedRecord record) {
                       .omitted_count = static_cast<uint16_t>(record.visited_count() - count),
                       .usable_ports = packet.usable_ports,
                       .visited_count = static_cast<uint8_t>(count),
-                      .traffic_class = record.traffic_class()};
+                      .traffic_class = record.traffic_class(),
+                      .byte_count = static_cast<uint32_t>(data->ip_packet.size())};
+  if (const auto ip_packet = count == 1 ? Ipv4Packet::Parse(data->ip_packet) : std::nullopt)
+    sample.flow = GetFlowKey(*ip_packet);
   for (size_t index = 0; index < sample.visited_count; ++index) {
     sample.visited[index] = record.GetVisited(index == 0 ? 0 : index + sample.omitted_count);
   }

@@ -10,6 +10,7 @@
 #include "base/system_time.h"
 #include "core/config/switch_config.h"
 #include "core/runtime/wait_sample.h"
+#include "core/wire/flow_hash.h"
 #include "emulation/fault.h"
 #include "emulation/process_commits.h"
 
@@ -131,6 +132,9 @@ struct HeaderSample {
   // The switches that the header lists, from the ingress ToR to the sending switch.
   uint8_t visited_count;
   TrafficClass traffic_class;
+  // Of the record's IP packets. Only the ingress ToR sets `flow`.
+  FlowKey flow;
+  uint32_t byte_count;
   std::array<SwitchLabel, kMaxVisitedCount> visited;
 };
 

@@ -182,21 +182,24 @@ void WaitRecorder::SampleSentFlows(PortIndex port, TimePoint time) {
 }
 
 // A throttled port has many short pauses, so a sample sums those of a probe period.
-void WaitRecorder::UpdatePause(HostPortIndex port, bool is_paused) {
+void WaitRecorder::UpdatePause(HostPortIndex port, TrafficClass traffic_class, bool is_paused) {
   HostState& host = hosts_[port];
-  WaitSample& pauses = host.pauses;
-  if (host.pause_time < now_) {
-    if (pauses.paused_time == Duration::zero()) pauses.begin = host.pause_time;
+  auto& [pause_time, pauses] = host.classes[traffic_class];
+  if (pause_time < now_) {
+    if (pauses.paused_time == Duration::zero()) pauses.begin = pause_time;
     pauses.end = now_;
-    pauses.paused_time += now_ - host.pause_time;
+    pauses.paused_time += now_ - pause_time;
   }
-  host.pause_time = is_paused ? std::max(now_, host.input_end_time) : kNever;
+  pause_time = is_paused ? std::max(now_, host.input_end_time) : kNever;
   if (pauses.paused_time > Duration::zero() && now_ - pauses.begin >= config_.probe_period()) {
     pauses.source_rack = config_.id;
     pauses.port = port;
+    pauses.traffic_class = traffic_class;
     state_.waits().Append(std::exchange(pauses, {}));
   }
-  host.is_active = is_paused || pauses.paused_time > Duration::zero();
+  host.active_classes &= ~GetClassBit(traffic_class);
+  if (is_paused || pauses.paused_time > Duration::zero())
+    host.active_classes |= GetClassBit(traffic_class);
 }
 
 }  // namespace suvi

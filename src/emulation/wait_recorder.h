@@ -32,9 +32,13 @@ class WaitRecorder final : public WaitListener {
   void RecordHostInput(HostPortIndex port, TimePoint end_time) {
     hosts_[port].input_end_time = end_time;
   }
-  // Call in each batch, after its frames. A paused port takes no frame until the next batch.
-  void RecordHostState(HostPortIndex port, bool is_paused) {
-    if (is_paused || hosts_[port].is_active) UpdatePause(port, is_paused);
+  // Call in each batch, after its frames. A paused class has no frame taken until the next batch.
+  void RecordHostState(HostPortIndex port, ClassSet paused_classes) {
+    for (ClassSet rest = paused_classes | hosts_[port].active_classes; rest != 0;
+         rest &= rest - 1) {
+      const TrafficClass index = std::countr_zero(rest);
+      UpdatePause(port, index, (paused_classes & GetClassBit(index)) != 0);
+    }
   }
 
  private:
@@ -79,13 +83,17 @@ class WaitRecorder final : public WaitListener {
     std::array<SentFlow, kSentFlowCount> sent_flows{};
   };
 
-  struct HostState {
-    TimePoint input_end_time;
+  struct PauseState {
     TimePoint pause_time = kNever;
     // The pauses that are not in the ring yet.
     WaitSample pauses;
-    // It is paused, or has such pauses.
-    bool is_active = false;
+  };
+
+  struct HostState {
+    TimePoint input_end_time;
+    // Those that are paused, or have such pauses.
+    ClassSet active_classes = 0;
+    PerClass<PauseState> classes;
   };
 
   // The end of the last sample of a flow at a location.
@@ -105,7 +113,7 @@ class WaitRecorder final : public WaitListener {
   [[gnu::noinline]] void ReportLinkWaits(PortIndex port, const Packet& packet, TimePoint end);
   // Samples the flows that `port` has carried since `time` as kLinkLoss.
   void SampleSentFlows(PortIndex port, TimePoint time);
-  void UpdatePause(HostPortIndex port, bool is_paused);
+  void UpdatePause(HostPortIndex port, TrafficClass traffic_class, bool is_paused);
 
   const SwitchConfig& config_;
   SharedState state_;

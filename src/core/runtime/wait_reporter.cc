@@ -16,7 +16,8 @@ void WaitReporter::PassIngressWait(WaitKind kind, const Packet& packet, TimePoin
                          .destination_rack = packet.destination.rack,
                          .destination_port = packet.destination.port,
                          .kind = kind,
-                         .port = packet.source_port});
+                         .port = packet.source_port,
+                         .traffic_class = packet.traffic_class});
 }
 
 void WaitReporter::PassEgressWait(WaitKind kind, const Packet& packet, HostPortIndex port,
@@ -27,7 +28,8 @@ void WaitReporter::PassEgressWait(WaitKind kind, const Packet& packet, HostPortI
                          .source_rack = packet.source_rack,
                          .destination_rack = rack_,
                          .destination_port = port,
-                         .kind = kind});
+                         .kind = kind,
+                         .traffic_class = packet.traffic_class});
 }
 
 void WaitReporter::PassRecordWait(WaitKind kind, RoutedRecord record, TimePoint begin,
@@ -40,7 +42,8 @@ void WaitReporter::PassRecordWait(WaitKind kind, RoutedRecord record, TimePoint 
                          .destination_rack = record.destination_rack(),
                          .destination_port = PeekDataHostPort(record),
                          .kind = kind,
-                         .port = port});
+                         .port = port,
+                         .traffic_class = record.scheduling_class()});
 }
 
 }  // namespace suvi

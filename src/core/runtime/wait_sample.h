@@ -3,13 +3,14 @@
 
 #include "base/counter.h"
 #include "base/ids.h"
+#include "base/traffic_class.h"
 #include "base/units.h"
 
 namespace suvi {
 
 // In the order of a packet's path.
 enum class WaitKind : uint8_t {
-  // The ToR read no frame from the host. It concerns all flows of the host port.
+  // The ToR read no frame from the host. It concerns all flows of one class of the host port.
   kPortPause,
   kSourceLink,
   // Before the first transmission, for the channel's window or for a route.
@@ -54,6 +55,8 @@ struct WaitSample {
   // Up to kRetransmission, the source's host port. If IsLinkWait, the link's port in the core, and
   // its neighbor's label in the shared state.
   uint16_t port = 0;
+  // Beyond the ingress ToR, the class in which the packet is scheduled. Unset for kLinkLoss.
+  TrafficClass traffic_class = kDefaultClass;
 };
 
 }  // namespace suvi

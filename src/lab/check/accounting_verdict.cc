@@ -378,12 +378,16 @@ Verdict JudgeAccounting(const Evidence& evidence) {
   verdict.Decide(packets.sent > 0 && ambiguous_count == 0 && findings.undecided.count == 0 &&
                  !has_unexplained_switch && !findings.has_stall_loss &&
                  (has_all_racks || !evidence.hosts.data_packets_to.empty()));
-  verdict.detail = fmt::format(
-      "{} sent, {} received, {} dropped, {} unconfirmed, {} unread on failed ports; {} loops in {} "
-      "sampled headers",
-      packets.sent, packets.received, totals.dropped.GetTotal(), totals.unconfirmed.GetTotal(),
-      packets.sent - std::min(packets.sent, totals.accepted), evidence.fabric.loops.count,
-      evidence.fabric.sample_count);
+  verdict.detail =
+      packets.sent == 0
+          ? "only the hosts of a flow file count their packets"
+          : fmt::format(
+                "{} sent, {} received, {} dropped, {} unconfirmed, {} unread on failed ports",
+                packets.sent, packets.received, totals.dropped.GetTotal(),
+                totals.unconfirmed.GetTotal(),
+                packets.sent - std::min(packets.sent, totals.accepted));
+  verdict.detail += fmt::format("; {} loops in {} sampled headers", evidence.fabric.loops.count,
+                                evidence.fabric.sample_count);
   if (!has_all_racks) verdict.detail += "; judged between the surviving racks";
   if (ambiguous_count > 0) {
     verdict.detail += fmt::format(

@@ -152,6 +152,11 @@ class WindowJudge {
     if (!HasColdPath(traffic, ColdWires::kObserved)) return Finding::kUnobserved;
     if (is_hashed) return Finding::kLoadedByFallback;
     if (has_fault) return Finding::kExemptByFault;
+    // Only the run's own hosts record what they offer, so other programs' load can always have
+    // stepped.
+    const Evidence& evidence = context_.evidence;
+    if (evidence.hosts.pair_loads.empty() && !evidence.fabric.other_traffic.empty())
+      return Finding::kExemptByStep;
     return HasStep(wire) || !HasColdPath(traffic, ColdWires::kObservedWithoutStep)
                ? Finding::kExemptByStep
                : Finding::kViolation;

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "base/errors.h"
+#include "lab/check/flow_sampler.h"
 
 namespace suvi {
 namespace {
@@ -110,6 +111,11 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   Append(fabric.link_delays, other.link_delays);
   fabric.has_wait_samples &= other.has_wait_samples;
   Append(fabric.waits, other.waits);
+  Append(fabric.class_loads, other.class_loads);
+  Append(fabric.inversions, other.inversions);
+  SortInversions(fabric.inversions);
+  Append(fabric.largest_flows, other.largest_flows);
+  KeepLargestFlows(fabric.largest_flows, kMaxSampledFlowCount);
   fabric.sample_count += other.sample_count;
   fabric.missed_sample_count += other.missed_sample_count;
   fabric.max_hop_count = std::max(fabric.max_hop_count, other.max_hop_count);

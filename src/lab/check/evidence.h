@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "emulation/fault.h"
+#include "lab/check/class_evidence.h"
 #include "lab/check/wait_span.h"
 #include "lab/workload/host_records.h"
 #include "management/topology/topology.h"
@@ -394,6 +395,11 @@ struct FabricEvidence {
   bool has_wait_samples = false;
   // The longest, in any order.
   std::vector<WaitSpan> waits;
+  // An entry for each machine and class with any load.
+  std::vector<ClassLoad> class_loads;
+  std::vector<PriorityInversion> inversions;
+  // Only in a run without flows of its own; in descending order of size.
+  std::vector<SampledFlow> largest_flows;
 
   SwitchTotals totals;
   std::vector<LossRecord> losses;

@@ -12,6 +12,7 @@
 #include "lab/check/delay_monitor.h"
 #include "lab/check/failover_monitor.h"
 #include "lab/check/fallback_monitor.h"
+#include "lab/check/flow_sampler.h"
 #include "lab/check/load_monitor.h"
 #include "lab/check/loop_monitor.h"
 #include "lab/check/pause_monitor.h"
@@ -82,8 +83,10 @@ class EvidenceCollector::Implementation {
         underlay_(fabric_),
         fallback_(fabric_),
         load_(fabric_),
-        waits_(fabric_),
+        classes_(fabric_),
+        waits_(fabric_, classes_),
         loops_(fabric_, options.can_duplicate_datagrams) {
+    if (options.samples_flows) flows_.emplace(fabric_);
     evidence_.switches = fabric_.switches;
     for (const SwitchId id : fabric_.switches) {
       cursors_[id].sample = fabric_.states[id]->samples().count();
@@ -106,6 +109,7 @@ class EvidenceCollector::Implementation {
     checked_time_ = time;
     ReadRings(now);
     waits_.Poll();
+    classes_.PollLoad(now);
     if (!is_watching_wires_) {
       delays_.PollGaps();
       return time + kBinPeriods * fabric_.probe_period();
@@ -192,6 +196,7 @@ class EvidenceCollector::Implementation {
     const std::scoped_lock lock(mutex_);
     if (!is_watching_wires_) return;
     counters_.PollProbeBytes();
+    classes_.PollLinks();
     FinishWires(GetRunTime(time), GetRunTime(time));
   }
 
@@ -215,6 +220,8 @@ class EvidenceCollector::Implementation {
     counters_.Finish(state_, evidence_);
     underlay_.Finish(evidence_);
     waits_.Finish(evidence_);
+    classes_.Finish(evidence_);
+    if (flows_) evidence_.largest_flows = flows_->ListLargestFlows(kMaxSampledFlowCount);
     return std::move(evidence_);
   }
 
@@ -415,6 +422,9 @@ class EvidenceCollector::Implementation {
         checked_time_ = samples_.back().time;
         ReadChanges(GetRunTime(checked_time_));
       }
+      for (const HeaderSample& sample : samples_) {
+ if (flows_) flows_->HandleSample(sample);
+}
       if (!is_watching_wires_) continue;
       for (const HeaderSample& sample : samples_) HandleSample(id, sample);
     }
@@ -492,7 +502,9 @@ class EvidenceCollector::Implementation {
   UnderlayMonitor underlay_;
   FallbackMonitor fallback_;
   LoadMonitor load_;
+  ClassMonitor classes_;
   WaitMonitor waits_;
+  std::optional<FlowSampler> flows_;
   LoopMonitor loops_;
 };
 

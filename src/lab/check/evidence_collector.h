@@ -22,6 +22,8 @@ struct CollectorOptions {
   bool can_duplicate_datagrams = false;
   // The hosts whose ports the run uses. Empty if no other program can use a port.
   std::optional<std::vector<HostIndex>> attached_hosts;
+  // Fills FabricEvidence::largest_flows.
+  bool samples_flows = false;
   // Returns the entries of the action log since its last call, without those of the faults that the
   // driver announces. The first call also returns those of any lease that is in force. After a
   // ChangeKind::kTopologyStored, the wires are judged only until their last complete reading.

@@ -62,6 +62,11 @@ SUVI_FIELDS(OtherTraffic, rack, port_refused_frames, refused, accepted, confirme
             delivered, tap_overflow, tap_kernel_drop, initial_in_custody, sent_bytes,
             received_bytes)
 SUVI_FIELDS(SwitchSnapshot, time, label, neighbors, is_drained, min_hold_timeout, max_hold_timeout)
+SUVI_FIELDS(ByteSeries, bin_width, bytes)
+SUVI_FIELDS(ClassLoad, traffic_class, delivered)
+SUVI_FIELDS(PriorityInversion, kind, location, traffic_class, wait_time, own_time, lower_time)
+SUVI_FIELDS(FlowKey, source, destination, source_port, destination_port, protocol)
+SUVI_FIELDS(SampledFlow, key, traffic_class, sample_count, estimated_bytes, begin, end)
 SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplanned_pauses, drains,
             longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,
             fallback_comparison_count, longest_restart_fallback, fallback_violations, link_load,
@@ -71,7 +76,7 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             input_losses, switch_snapshots, unexpected_arrivals, other_traffic,
             peak_undelivered_confirmations, remote_sends, sparse_remote_sends, bucket_confirmations,
             initial_custody_packets, added_rack_packets, unknown_switch_time, has_wait_samples,
-            waits, bucket_digests)
+            waits, class_loads, inversions, largest_flows, bucket_digests)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
@@ -79,7 +84,6 @@ SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_
 SUVI_FIELDS(InterruptedFlow, index, ports, first_missing_sequence)
 SUVI_FIELDS(MinDelay, source, destination, delay)
 SUVI_FIELDS(PortFailure, time, host, was_held)
-SUVI_FIELDS(ByteSeries, bin_width, bytes)
 SUVI_FIELDS(HostLoad, host, sent, received)
 SUVI_FIELDS(HostEvidence, flow_digest, offer_end, host_loads, packets, port_failures,
             order_violations, flow_losses, sent_packets, data_packets_to, data_packets_from,
@@ -139,7 +143,7 @@ class JsonWriter {
       text_.append("[\"").append(GetName(value.kind)).push_back('"');
       const auto write = [&](const auto&... field) { ((text_ += ',', WriteValue(field)), ...); };
       write(value.location, value.flow_key, value.source_rack, value.destination, value.begin,
-            value.end, value.wait);
+            value.end, value.wait, value.traffic_class);
       text_ += ']';
     } else if constexpr (std::is_enum_v<Value>) {
       WriteValue(Json(GetName(value)));
@@ -190,6 +194,7 @@ void Decode(const Json& json, Value& value) {
     std::apply([&](auto&... field) { (Decode(json.at(index++), field), ...); },
                std::tie(value.kind, value.location, value.flow_key, value.source_rack,
                         value.destination, value.begin, value.end, value.wait));
+    if (json.size() > index) Decode(json[index], value.traffic_class);
   } else if constexpr (std::is_enum_v<Value>) {
     value = ParseEnum<Value>(json.get<std::string>(), "name");
   } else if constexpr (std::ranges::range<Value>) {
@@ -219,11 +224,15 @@ bool IsConsistent(const Evidence& evidence) {
              return entry.source < rack_count && entry.destination < rack_count;
            });
   };
-  const auto is_valid_load = [&](const HostLoad& load) {
-    const auto is_valid = [](const ByteSeries& series) {
+  const auto is_valid = [](const ByteSeries& series) {
       return series.bin_width > Duration::zero() && series.bin_width < std::chrono::days(1) &&
              series.bytes.size() <= ByteSeries::kMaxBinCount;
     };
+  const auto is_valid_inversion = [&](const PriorityInversion& inversion) {
+    return inversion.traffic_class < kTrafficClassCount &&
+           inversion.location < (inversion.kind == WaitKind::kLinkQueue ? wire_count : topology.addresses.host_count());
+  };
+  const auto is_valid_load = [&](const HostLoad& load) {
     return load.host < topology.addresses.host_count() && is_valid(load.sent) &&
            is_valid(load.received);
   };
@@ -268,6 +277,10 @@ bool IsConsistent(const Evidence& evidence) {
                                return are_below(racks, std::identity(), rack_count);
                              }) &&
          std::ranges::all_of(evidence.hosts.host_loads, is_valid_load) &&
+         are_below(fabric.largest_flows, &SampledFlow::traffic_class, kTrafficClassCount) &&
+         are_below(fabric.class_loads, &ClassLoad::traffic_class, kTrafficClassCount) &&
+         std::ranges::all_of(fabric.class_loads, is_valid, &ClassLoad::delivered) &&
+         std::ranges::all_of(fabric.inversions, is_valid_inversion) &&
          std::ranges::all_of(fabric.faults, is_valid_fault) &&
          std::ranges::all_of(fabric.hot_windows, is_valid_window) && AreWaitSpansValid(evidence);
 }

@@ -164,6 +164,8 @@ Verdict JudgeOrder(const Evidence& evidence) {
   verdict.detail = fmt::format("{} packets received: {} reordered, {} duplicated, {} corrupted",
                                hosts.packets.received, hosts.packets.reordered,
                                hosts.packets.duplicated, hosts.packets.corrupted);
+  if (hosts.packets.sent == 0 && hosts.packets.received == 0)
+    verdict.detail = "only the hosts of a flow file check what they receive";
   if (exempt_count > 0) {
     verdict.detail +=
         fmt::format("; {} flows lost packets to a ToR crash or to hold_timeout", exempt_count);

@@ -1,5 +1,7 @@
 #include "lab/check/summary.h"
 
+#include <netinet/in.h>
+
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
@@ -56,6 +58,50 @@ Json ToJson(const DistributionStatistics& statistics) {
           {"max", statistics.max}};
 }
 
+uint64_t CountDeliveredBytes(const Evidence& evidence, TrafficClass traffic_class) {
+  uint64_t byte_count = 0;
+  for (const auto& [load_class, series] : evidence.fabric.class_loads) {
+    if (load_class == traffic_class) byte_count += std::reduce(series.bytes.begin(), series.bytes.end());
+  }
+  return byte_count;
+}
+
+Json ListInversions(const Evidence& evidence) {
+  Json list = Json::array();
+  for (const PriorityInversion& inversion : evidence.fabric.inversions) {
+    if (std::ssize(list) == kListedViolationCount) break;
+    list.push_back(
+        {{"link", inversion.kind == WaitKind::kLinkQueue
+                      ? FormatWire(evidence.topology, inversion.location)
+                      : fmt::format("{} host {}", inversion.kind == WaitKind::kSourceLink ? "from" : "to", inversion.location)},
+         {"class", kTrafficClassNames[inversion.traffic_class]},
+         {"wait_s", ToSeconds(inversion.wait_time)},
+         {"own_s", ToSeconds(inversion.own_time)},
+         {"lower_s", ToSeconds(inversion.lower_time)}});
+  }
+  return list;
+}
+
+Json ListLargestFlows(const Evidence& evidence) {
+  const auto format_endpoint = [](Ipv4Address address, uint16_t port) {
+    return FormatIpv4Address(address) + (port == 0 ? "" : fmt::format(":{}", port));
+  };
+  Json list = Json::array();
+  for (const SampledFlow& flow : evidence.fabric.largest_flows) {
+    const FlowKey& key = flow.key;
+    list.push_back({{"source", format_endpoint(key.source, key.source_port)},
+                    {"destination", format_endpoint(key.destination, key.destination_port)},
+                    {"protocol", key.protocol == IPPROTO_TCP   ? "tcp"
+                                 : key.protocol == IPPROTO_UDP ? "udp" : std::to_string(key.protocol)},
+                    {"class", kTrafficClassNames[flow.traffic_class]},
+                    {"estimated_bytes", flow.estimated_bytes},
+                    {"samples", flow.sample_count},
+                    {"first_s", ToSeconds(flow.begin)},
+                    {"last_s", ToSeconds(flow.end)}});
+  }
+  return list;
+}
+
 void AddFlows(const RunResult& result, Json& summary) {
   const FlowStatistics& statistics = result.flow_statistics;
   summary["flows"] = {{"total", result.flows.size()},
@@ -74,8 +120,12 @@ void AddFlows(const RunResult& result, Json& summary) {
         {"completed_bytes", entry.completed_bytes},
         {"last_finish_s", ToJson(entry.last_finish)},
         {"fct_s", ToJson(entry.completion_seconds)},
-        {"slowdown", ToJson(entry.slowdown)}};
+        {"slowdown", ToJson(entry.slowdown)},
+        {"delivered_bytes", CountDeliveredBytes(result.evidence, index)}};
   }
+  summary["priority_inversions"] = {{"count", result.evidence.fabric.inversions.size()},
+                                    {"links", ListInversions(result.evidence)}};
+  summary["largest_flows"] = ListLargestFlows(result.evidence);
   summary["jobs"] = Json::array();
   for (const JobResult& job : result.jobs) {
     summary["jobs"].push_back({{"name", job.name},

@@ -30,6 +30,12 @@ std::string FormatBitRate(double bits_per_second) {
                                 : fmt::format("{:.1f} Mbit/s", bits_per_second / 1e6);
 }
 
+std::string FormatByteCount(double byte_count) {
+  if (byte_count < 1e5) return fmt::format("{:.1f} KB", byte_count / 1e3);
+  return byte_count >= 1e9 ? fmt::format("{:.2f} GB", byte_count / 1e9)
+                           : fmt::format("{:.1f} MB", byte_count / 1e6);
+}
+
 // Returns the job's time over its bound; empty if it lacks either.
 std::optional<double> ComputeJobRatio(const Json& job) {
   if (job["duration_s"].is_null() || job["lower_bound_s"].is_null()) return std::nullopt;
@@ -39,7 +45,10 @@ std::optional<double> ComputeJobRatio(const Json& job) {
 void AddCompletionRows(const Json& summary, std::vector<SummaryRow>& rows) {
   const Json& flows = summary["flows"];
   const bool has_times = flows["completed"] != 0;
-  rows.push_back({"Flows completed", flows["completed"].dump() + " of " + flows["total"].dump()});
+  rows.push_back(
+      {"Flows completed", flows["total"] == 0 && summary["load"]["other_sent_bps"] != 0
+                              ? "-"
+                              : flows["completed"].dump() + " of " + flows["total"].dump()});
   for (const char* key : {"p50", "p99", "max"}) {
     rows.push_back({fmt::format("Completion time, {}", key),
                     has_times ? FormatSeconds(summary["fct_s"][key]) : "-"});
@@ -82,21 +91,56 @@ void AddCompletionRows(const Json& summary, std::vector<SummaryRow>& rows) {
   }
 }
 
-// A run whose flows all have the default class has no figures in these rows.
+// A run with only the default class has no figures in these rows.
 void AddClassRows(const Json& summary, std::vector<SummaryRow>& rows) {
-  const bool has_classes = summary["classes"]["default"]["flows"] != summary["flows"]["total"];
-  for (const auto& [name, entry] : summary["classes"].items()) {
-    const bool has_flows = has_classes && entry["flows"] != 0;
-    const bool has_times = has_classes && entry["completed"] != 0;
-    const auto add_row = [&, prefix = name](std::string_view label, bool has_value,
-                                            std::string value) {
-      rows.push_back({fmt::format("{}: {}", prefix, label), has_value ? std::move(value) : "-"});
+  const Json& classes = summary["classes"];
+  const auto is_used = [](const Json& entry) {
+    return entry["flows"] != 0 || entry["delivered_bytes"] != 0;
+  };
+  const bool has_classes =
+      std::ranges::count_if(classes, is_used) > (is_used(classes["default"]) ? 1 : 0);
+  for (const auto& item : classes.items()) {
+    const Json& entry = item.value();
+    const auto add_row = [&](std::string_view label, const char* count_key, std::string value) {
+      rows.push_back({fmt::format("{}: {}", item.key(), label),
+                      has_classes && entry[count_key] != 0 ? std::move(value) : "-"});
     };
-    add_row("completed", has_flows, entry["completed"].dump() + " of " + entry["flows"].dump());
-    add_row("time, p99", has_times, FormatSeconds(entry["fct_s"]["p99"]));
-    add_row("slowdown, p99", has_times,
+    add_row("delivered", "delivered_bytes", FormatByteCount(entry["delivered_bytes"]));
+    add_row("completed", "flows", entry["completed"].dump() + " of " + entry["flows"].dump());
+    add_row("time, p99", "completed", FormatSeconds(entry["fct_s"]["p99"]));
+    add_row("slowdown, p99", "completed",
             fmt::format("{:.2f}", entry["slowdown"]["p99"].get<double>()));
   }
+}
+
+std::string FormatLargestFlows(const Json& summary) {
+  constexpr size_t kMaxFlowRowCount = 10;
+  constexpr std::string_view kRowFormat = "{:<22} {:<22} {:<9} {:<9} {:>10}\n";
+  const Json& flows = summary["largest_flows"];
+  if (flows.empty()) return "";
+  std::string text = '\n' + fmt::format(kRowFormat, "Largest flows: source", "Destination",
+                                        "Protocol", "Class", "About");
+  for (size_t index = 0; index < std::min(flows.size(), kMaxFlowRowCount); ++index) {
+    const auto get_text = [&](const char* key) { return flows[index][key].get<std::string>(); };
+    text +=
+        fmt::format(kRowFormat, get_text("source"), get_text("destination"), get_text("protocol"),
+                    get_text("class"), FormatByteCount(flows[index]["estimated_bytes"]));
+  }
+  return text;
+}
+
+void AddInversionNotes(const Json& summary, std::vector<std::string>& notes) {
+  const Json& inversions = summary["priority_inversions"];
+  // A late switch makes every class wait.
+  if (inversions["count"] == 0 || summary["cpu_limited"]) return;
+  const Json& worst = inversions["links"].front();
+  notes.push_back(
+      fmt::format("Priority inversion: {} packets waited for {} at the link {}, which spent {} on "
+                  "that and higher "
+                  "classes and {} on lower ones. The run has {} such cases",
+                  worst["class"].get<std::string>(), FormatSeconds(worst["wait_s"]),
+                  worst["link"].get<std::string>(), FormatSeconds(worst["own_s"]),
+                  FormatSeconds(worst["lower_s"]), inversions["count"].dump()));
 }
 
 std::string FormatModel(const Json& summary) {
@@ -104,6 +148,14 @@ std::string FormatModel(const Json& summary) {
   const Json& core_count = summary["simulated_cores"];
   return summary["model"].get<std::string>() +
          (core_count.is_null() ? "" : fmt::format(", --cores {}", core_count.dump()));
+}
+
+uint64_t CountGivenUpPackets(const Json& switches) {
+  uint64_t count = 0;
+  for (const char* key : {"dropped", "unconfirmed"}) {
+    for (const Json& reason_count : switches[key]) count += reason_count.get<uint64_t>();
+  }
+  return count;
 }
 
 void AddFabricRows(const Json& summary, std::vector<SummaryRow>& rows) {
@@ -116,14 +168,18 @@ void AddFabricRows(const Json& summary, std::vector<SummaryRow>& rows) {
   const Json& load = summary["load"];
   const bool has_flows = summary["flows"]["total"] != 0 || load["achieved_bps"] != 0;
   const bool has_other_load = load["other_sent_bps"] != 0 || load["other_received_bps"] != 0;
+  const auto format_count = [&](const char* key) {
+    return has_flows && !packets[key].is_null() ? packets[key].dump() : "-";
+  };
   const auto format_load = [&](const char* key, bool is_measured) {
     return is_measured ? FormatBitRate(load[key]) : "-";
   };
   rows.insert(
       rows.end(),
-      {{"Packets sent", packets["sent"].dump()},
-       {"Packets reordered", packets["reordered"].dump()},
-       {"Packets missing", packets["missing"].is_null() ? "-" : packets["missing"].dump()},
+      {{"Packets sent", format_count("sent")},
+       {"Packets reordered", format_count("reordered")},
+       {"Packets missing", format_count("missing")},
+       {"Packets given up", has_flows ? "-" : std::to_string(CountGivenUpPackets(switches))},
        {"Bytes retransmitted", FormatShare(switches["retransmitted_byte_share"])},
        {"Bytes in whole flowlets",
         has_flowlets ? FormatShare(switches["whole_flowlet_byte_share"]) : "-"},
@@ -295,7 +351,8 @@ std::vector<std::string> FormatSummaryNotes(const Json& summary) {
         "{} flows did not start, because they depend on flows of a machine that stayed silent",
         count));
   }
-  if (summary["load"]["other_sent_bps"] != 0 || summary["load"]["other_received_bps"] != 0) {
+  if (summary["flows"]["total"] != 0 &&
+      (summary["load"]["other_sent_bps"] != 0 || summary["load"]["other_received_bps"] != 0)) {
     notes.emplace_back(
         "other programs used the fabric. Their load is the mean of their ports' counters over the "
         "run; packets, flows, offered and achieved load, and `order` cover only the flow file");
@@ -308,6 +365,7 @@ std::vector<std::string> FormatSummaryNotes(const Json& summary) {
         FormatSeconds(summary["underlay"]["round_trip_s"]),
         FormatShare(summary["underlay"]["loss_share"])));
   }
+  AddInversionNotes(summary, notes);
   AddMachineNotes(summary, notes);
   return notes;
 }
@@ -318,7 +376,7 @@ std::string FormatRunResult(const RunResult& result) {
   for (const SummaryRow& row : FormatSummaryRows(summary)) {
     if (row.value != "-") text += fmt::format("{:<24}{}\n", row.label, row.value);
   }
-  text += FormatJobTable(summary, "Job") + '\n';
+  text += FormatJobTable(summary, "Job") + FormatLargestFlows(summary) + '\n';
   for (const Promise promise : kPromises) {
     const Verdict& verdict = result.verdicts[promise];
     text +=

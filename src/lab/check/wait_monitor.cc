@@ -45,8 +45,8 @@ double GetRank(const WaitSpan& span) {
 
 }  // namespace
 
-WaitMonitor::WaitMonitor(const WatchedFabric& fabric)
-    : fabric_(fabric),
+WaitMonitor::WaitMonitor(const WatchedFabric& fabric, ClassMonitor& classes)
+    : fabric_(fabric), classes_(classes),
       max_span_count_(fabric.switches.size() *
                       std::max(kSpansPerSwitch, kMinFabricSpanCount / fabric.states.size())),
       cursors_(fabric.states.size()) {
@@ -57,7 +57,10 @@ void WaitMonitor::Poll() {
   for (const SwitchId id : fabric_.switches) {
     cursors_[id] =
         fabric_.states[id]->waits().ReadFrom(cursors_[id], [&](const WaitSample& sample) {
-          if (const std::optional<WaitSpan> span = ConvertSample(id, sample)) AddSpan(*span);
+          const std::optional<WaitSpan> span = ConvertSample(id, sample);
+if (!span) return;
+AddSpan(*span);
+classes_.HandleWait(*span);
         });
   }
 }
@@ -70,7 +73,7 @@ std::optional<WaitSpan> WaitMonitor::ConvertSample(SwitchId id, const WaitSample
   };
   // A packet that a ToR has recovered after a restart has no time.
   if (sample.begin == TimePoint() || sample.end < std::max(sample.begin, fabric_.start_time) ||
-      sample.source_rack >= addresses.rack_count() ||
+      sample.traffic_class >= kTrafficClassCount || sample.source_rack >= addresses.rack_count() ||
       !has_host(sample.destination_rack, sample.destination_port)) {
     return std::nullopt;
   }
@@ -82,7 +85,8 @@ std::optional<WaitSpan> WaitMonitor::ConvertSample(SwitchId id, const WaitSample
       .destination = addresses.GetHostIndex({sample.destination_rack, sample.destination_port}),
       .begin = sample.begin - fabric_.start_time,
       .end = sample.end - fabric_.start_time,
-      .wait = sample.kind == WaitKind::kPortPause ? sample.paused_time : sample.end - sample.begin};
+      .wait = sample.kind == WaitKind::kPortPause ? sample.paused_time : sample.end - sample.begin,
+.traffic_class = sample.traffic_class};
   if (sample.kind <= WaitKind::kRetransmission) {
     if (!has_host(id, sample.port)) return std::nullopt;
     span.location = addresses.GetHostIndex({id, static_cast<HostPortIndex>(sample.port)});

@@ -4,13 +4,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "lab/check/watched_fabric.h"
+#include "lab/check/class_monitor.h"
 
 namespace suvi {
 
 class WaitMonitor {
  public:
-  explicit WaitMonitor(const WatchedFabric& fabric);
+  // Each sample also goes to `classes`.
+  WaitMonitor(const WatchedFabric& fabric, ClassMonitor& classes);
 
   // Samples name switches by label, so they stay valid after a change of the topology.
   void Poll();
@@ -21,10 +22,10 @@ class WaitMonitor {
 
  private:
   // Of a flow at a location.
-  using SpanKey = std::pair<uint64_t, WaitKind>;
+  using SpanKey = std::tuple<uint64_t, WaitKind, TrafficClass>;
 
   static SpanKey GetKey(const WaitSpan& span) {
-    return {uint64_t{span.flow_key} << 32 | span.location, span.kind};
+    return {uint64_t{span.flow_key} << 32 | span.location, span.kind, span.traffic_class};
   }
   // Returns nothing for a sample that names a switch, link or host which the topology lacks.
   [[nodiscard]] std::optional<WaitSpan> ConvertSample(SwitchId id, const WaitSample& sample) const;
@@ -32,6 +33,7 @@ class WaitMonitor {
   void DiscardShortestSpans();
 
   const WatchedFabric& fabric_;
+  ClassMonitor& classes_;
   size_t max_span_count_;
   std::vector<uint64_t> cursors_;  // Indexed by SwitchId.
   std::vector<WaitSpan> spans_;

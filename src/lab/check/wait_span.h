@@ -20,6 +20,7 @@ struct WaitSpan {
   Duration end{};
   // The longest wait of one packet. For kPortPause, the sum of the pauses.
   Duration wait{};
+  TrafficClass traffic_class = kDefaultClass;
 };
 
 }  // namespace suvi

@@ -39,7 +39,15 @@ constexpr auto kSizeClasses = std::to_array<SizeClass>(
 
 // Returns [seconds, percent] points: every percentile, and finer ones in the tail. Flows that did
 // not complete keep the curve below 100%.
-Json BuildDistribution(std::vector<double> times, size_t flow_count) {
+template <typename Predicate>
+Json BuildDistribution(std::span<const FlowResult> flows, Predicate is_included) {
+  std::vector<double> times;
+  size_t flow_count = 0;
+  for (const FlowResult& flow : flows) {
+    if (!is_included(flow)) continue;
+    ++flow_count;
+    if (flow.is_completed()) times.push_back(ToSeconds(flow.GetCompletionTime()));
+  }
   std::ranges::sort(times);
   Json points = Json::array();
   for (size_t rank = 0; rank < times.size();) {
@@ -53,15 +61,15 @@ Json BuildDistributions(const std::vector<FlowResult>& flows) {
   Json distributions = Json::object();
   uint64_t begin_bytes = 0;
   for (const SizeClass& size_class : kSizeClasses) {
-    std::vector<double> times;
-    size_t flow_count = 0;
-    for (const FlowResult& flow : flows) {
-      if (flow.size_bytes < begin_bytes || flow.size_bytes >= size_class.end_bytes) continue;
-      ++flow_count;
-      if (flow.is_completed()) times.push_back(ToSeconds(flow.GetCompletionTime()));
-    }
-    distributions[std::string(size_class.name)] = BuildDistribution(std::move(times), flow_count);
+    distributions[std::string(size_class.name)] = BuildDistribution(flows, [&](const FlowResult& flow) {
+      return flow.size_bytes >= begin_bytes && flow.size_bytes < size_class.end_bytes;
+    });
     begin_bytes = size_class.end_bytes;
+  }
+  const bool has_classes = std::ranges::any_of(flows, [](const FlowResult& flow) { return flow.traffic_class != kDefaultClass; });
+  for (size_t index = 0; index < kTrafficClassCount; ++index) {
+    distributions[fmt::format("Class {}", kTrafficClassNames[index])] =
+        BuildDistribution(flows, [&](const FlowResult& flow) { return has_classes && flow.traffic_class == index; });
   }
   return distributions;
 }
@@ -90,7 +98,7 @@ Duration FindAxisEnd(const RunResult& result, std::span<const Incident> incident
   for (const FlowResult& flow : result.flows) {
     end = std::max(end, flow.is_completed() ? flow.finish : fabric.active_duration);
   }
-  return end == Duration::zero() ? fabric.active_duration
+  return end == Duration::zero() || result.flows.empty() ? fabric.active_duration
                                  : std::min(end + end / 25, fabric.duration);
 }
 
@@ -111,6 +119,23 @@ Json BuildLoadCurve(const ByteSeries& series, Duration data_end, Duration axis_e
   if (end < axis_end) points.push_back({ToSeconds(end), 0});
   points.push_back({ToSeconds(axis_end), end < axis_end ? 0 : megabits});
   return points;
+}
+
+// Returns a curve for each class with any load.
+Json BuildClassCurves(const Evidence& evidence, Duration axis_end, Duration min_step) {
+  Json curves = Json::object();
+  for (size_t index = 0; index < kTrafficClassCount; ++index) {
+    ByteSeries sum{.bin_width = evidence.probe_period()};
+    for (const auto& [traffic_class, series] : evidence.fabric.class_loads) {
+      if (traffic_class != index) continue;
+      for (int64_t bin = 0; bin < std::ssize(series.bytes); ++bin) {
+        sum.SpreadBytes(bin * series.bin_width, (bin + 1) * series.bin_width, series.bytes[bin]);
+      }
+    }
+    if (sum.bytes.empty()) continue;
+    curves[std::string(kTrafficClassNames[index])] = BuildLoadCurve(sum, evidence.fabric.duration, axis_end, min_step);
+  }
+  return curves;
 }
 
 Json EncodeHeatMap(const std::vector<HeatMapTier>& tiers) {
@@ -162,6 +187,7 @@ Json EncodeFlows(std::span<const ListedFlow> flows) {
          {"source", flow.source},
          {"destination", flow.destination},
          {"size_bytes", flow.size_bytes},
+         {"class", kTrafficClassNames[flow.traffic_class]},
          {"start_s", flow.start == kNoTime ? Json() : Json(ToSeconds(flow.start))},
          {"fct_s", flow.is_completed() ? Json(ToSeconds(flow.GetCompletionTime())) : Json()},
          {"ideal_fct_s", ToSeconds(flow.ideal_time)}});
@@ -225,7 +251,7 @@ void AddTables(const RunResult& result, Json summary, Json& data) {
   // Without these, the notes are the warnings alone.
   summary["promise_details"] = Json::object();
   data["notes"] = FormatSummaryNotes(summary);
-  for (const char* key : {"settings", "promise_details", "faults", "jobs"}) summary.erase(key);
+  for (const char* key : {"settings", "promise_details", "faults", "jobs", "largest_flows"}) summary.erase(key);
   data["summary"] = summary.flatten();
 }
 
@@ -256,6 +282,9 @@ Json BuildRunData(const LabeledRun& run) {
       std::min(4 * evidence.topology.settings.batch_interval.value(), end / 16);
   data["received"] =
       BuildLoadCurve(SumReceivedBytes(evidence), evidence.fabric.duration, end, min_step);
+  data["class_loads"] = BuildClassCurves(evidence, end, min_step);
+  data["largest_flows"] = summary["largest_flows"];
+  data["flow_count"] = run.result.flows.size();
   data["heat_map"] = EncodeHeatMap(BuildHeatMap(evidence, end));
   return data;
 }

@@ -16,6 +16,18 @@ void ByteSeries::AddBytes(Duration time, uint64_t byte_count) {
   bytes[bin] += byte_count;
 }
 
+void ByteSeries::SpreadBytes(Duration begin, Duration end, uint64_t byte_count) {
+  AddBytes(end - Duration(1), 0);
+  while (begin < end) {
+    const Duration bin_end = std::min((begin / bin_width + 1) * bin_width, end);
+    const auto part = bin_end == end ? byte_count
+                                     : static_cast<uint64_t>(static_cast<double>(byte_count) *
+                                                             ToSeconds(bin_end - begin) / ToSeconds(end - begin));
+    AddBytes(std::exchange(begin, bin_end), part);
+    byte_count -= part;
+  }
+}
+
 double ByteSeries::SumBytes(Duration begin, Duration end) const {
   const double first = std::max(ToSeconds(begin) / ToSeconds(bin_width), 0.0);
   const double last =

@@ -13,6 +13,8 @@ struct ByteSeries {
 
   // A negative `time` counts as zero.
   void AddBytes(Duration time, uint64_t byte_count);
+  // Adds them evenly from `begin`, which is not negative, to a later `end`.
+  void SpreadBytes(Duration begin, Duration end, uint64_t byte_count);
   // Takes the bytes of a bin as evenly spread over it.
   [[nodiscard]] double SumBytes(Duration begin, Duration end) const;
 

@@ -116,10 +116,12 @@ TEST_F(WaitRecorderTest, SilentLinkNamesTheFlowsSinceItsLastArrival) {
 
 TEST_F(WaitRecorderTest, PauseCountsFromTheEndOfTheFramesThatWereReadAhead) {
   recorder.RecordHostInput(0, now + 400us);
-  recorder.RecordHostState(0, true);
+  recorder.RecordHostState(0, GetClassBit(kBulkClass));
   Advance(2ms);
-  recorder.RecordHostState(0, false);
-  EXPECT_THAT(ReadSamples(), ElementsAre(Field(&WaitSample::paused_time, 1600us)));
+  recorder.RecordHostState(0, 0);
+  EXPECT_THAT(ReadSamples(),
+              ElementsAre(testing::AllOf(Field(&WaitSample::paused_time, 1600us),
+                                         Field(&WaitSample::traffic_class, kBulkClass))));
 }
 
 }  // namespace

@@ -61,11 +61,20 @@ function makeIncidentPlugin(run) {
   return {id: "incidents", afterDatasetsDraw: drawIncidents};
 }
 
+// Returns [label, points, color] for each. A flow file's only class would repeat "received".
+function listLoadCurves(run) {
+  const classes = Object.entries(run.class_loads)
+      .map(([name, points]) => [name, points, CLASS_COLORS[name]]);
+  if (run.flow_count === 0) return classes;
+  return [...(classes.length > 1 ? classes : []),
+          ["received", run.received, getRunColor(run)], ["offered", run.offered, "#a9b3bd"]];
+}
+
 function drawLoadChart(panel, run) {
-  const peak = Math.max(...runs.flatMap((other) => [...other.offered, ...other.received])
+  const peak = Math.max(...runs.flatMap(listLoadCurves).flatMap((curve) => curve[1])
       .map((point) => point[1]), 0);
-  const curves = [["received", getRunColor(run)], ["offered", "#a9b3bd"]].map(([label, color]) =>
-    ({label, data: toPoints(run[label]), stepped: true, borderColor: color, backgroundColor: color}));
+  const curves = listLoadCurves(run).map(([label, points, color]) =>
+    ({label, data: toPoints(points), stepped: true, borderColor: color, backgroundColor: color}));
   const chart = addChart(panel, "load", curves, {
     layout: {autoPadding: false},
     plugins: {legend: {align: "end"}, tooltip: {enabled: false}},

@@ -8,6 +8,7 @@ const RUN_COLORS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b
 const RUN_TEXT_COLORS = ["#0072b2", "#b85100", "#007d5b", "#a84a7e", "#946600", "#1679b1", "#333333"];
 const INCIDENT_COLORS = {failure: "#d1125f", repair: "#0a7d44", change: "#55616e",
                          unplanned_pause: "#9c5e00"};
+const CLASS_COLORS = {control: "#cc79a7", training: "#009e73", default: "#333333", bulk: "#e69f00"};
 // More incidents than this would hide a chart, so they get short marks.
 const MAX_INCIDENT_LINE_COUNT = 24;
 // In pixels: the heat map's names, and so the load chart's axis, whose times line up with it.

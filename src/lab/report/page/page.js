@@ -13,8 +13,12 @@ drawCells(document.querySelector("#scale canvas"), [[...Array(101).keys()]]);
 drawWarnings();
 drawComparisons();
 Object.keys(runs[0].distributions).forEach(drawDistribution);
+for (const id of ["distributions", "flows"]) {
+  document.getElementById(id).parentElement.hidden = runs.every((run) => run.flow_count === 0);
+}
 for (const run of runs) {
   drawJobs(run);
+  drawLargestFlows(run);
   drawVerdictDetails(run);
   drawFlows(run);
   drawIncidents(run);

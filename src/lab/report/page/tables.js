@@ -121,6 +121,21 @@ function drawJobs(run) {
   }, 8, {"Time": getTime, "Time / bound": (job) => job.lower_bound_s > 0 ? getRatio(job) : 0});
 }
 
+function drawLargestFlows(run) {
+  if (run.largest_flows.length === 0) return;
+  document.getElementById("largest-flows").parentElement.hidden = false;
+  addRecords(addRunPanel("largest-flows", run), run.largest_flows, {
+    "Source": (flow) => flow.source,
+    "Destination": (flow) => flow.destination,
+    "Protocol": (flow) => flow.protocol,
+    "Class": (flow) => flow.class,
+    "Size": (flow) => formatSize(flow.estimated_bytes),
+    "Samples": (flow) => formatCount(flow.samples),
+    "First": (flow) => formatInstant(flow.first_s),
+    "Last": (flow) => formatInstant(flow.last_s),
+  }, 10);
+}
+
 function addFlows(panel, title, flows) {
   if (flows.length === 0) return;
   addElement(panel, "h4", title);
@@ -128,6 +143,7 @@ function addFlows(panel, title, flows) {
   addRecords(panel, flows, {
     "Flow": (flow) => flow.id,
     "Hosts": (flow) => `${flow.source} \u2192 ${flow.destination}`,
+    ...(flows.some((flow) => flow.class !== "default") && {"Class": (flow) => flow.class}),
     "Size": (flow) => formatSize(flow.size_bytes),
     "Start": (flow) => flow.start_s === null ? "never" : formatInstant(flow.start_s),
     ...(isCompleted && {

@@ -67,6 +67,9 @@ class ScriptedRun {
   [[nodiscard]] SwitchId GetId(std::string_view name) const {
     return NameIndex(topology).GetSwitch(name);
   }
+  [[nodiscard]] const SharedState& GetState(std::string_view name) const {
+    return *states_[GetId(name)];
+  }
   [[nodiscard]] SwitchCounters& GetCounters(std::string_view name) const {
     return states_[GetId(name)]->counters();
   }
