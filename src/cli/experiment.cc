@@ -4,15 +4,36 @@
 #include <unistd.h>
 
 #include "base/errors.h"
+#include "cli/options.h"
 #include "cli/output_guard.h"
 #include "cli/progress.h"
 #include "lab/workload/flow_file.h"
 #include "management/topology/fault_file.h"
 
 namespace suvi {
+namespace {
 
-ExperimentInputs::ExperimentInputs(CLI::App& app) {
-  app.add_option("--flows", flow_path_, "Flow file")->required();
+Duration ParseUnixTime(std::string_view text) {
+  constexpr double kMaxUnixSeconds = 9e9;  // Fits Duration.
+  const double seconds = ParseNumber(text);
+  if (seconds > kMaxUnixSeconds) {
+    throw InputError(fmt::format("expected seconds since 1970, found {}", Quote(text)));
+  }
+  return FromSeconds(seconds);
+}
+
+}  // namespace
+
+void AddRunOptions(CLI::App& app, RunOptions& options) {
+    app.add_option("--output-dir", options.output_directory, "Directory for the result files")
+        ->required();
+    AddParsedOption(app, "--start-at", options.start_unix_time, ParseUnixTime,
+                    "Time zero, the same on every machine")
+        ->type_name("UNIX_TIME");
+}
+
+ExperimentInputs::ExperimentInputs(CLI::App& app, bool has_flows) {
+  if (has_flows) app.add_option("--flows", flow_path_, "Flow file")->required();
   app.add_option("--faults", fault_path_, "Fault file");
 }
 

@@ -9,10 +9,13 @@
 
 namespace suvi {
 
+// Adds --output-dir and --start-at.
+void AddRunOptions(CLI::App& app, RunOptions& options);
+
 // The options --flows and --faults.
 class ExperimentInputs {
  public:
-  explicit ExperimentInputs(CLI::App& app);
+  explicit ExperimentInputs(CLI::App& app, bool has_flows = true);
 
   [[nodiscard]] FlowTable ReadFlows(const Topology& topology) const;
   // Returns no faults without --faults.

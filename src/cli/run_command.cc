@@ -5,25 +5,12 @@
 namespace suvi {
 namespace {
 
-Duration ParseUnixTime(std::string_view text) {
-  constexpr double kMaxUnixSeconds = 9e9;  // Fits Duration.
-  const double seconds = ParseNumber(text);
-  if (seconds > kMaxUnixSeconds) {
-    throw InputError(fmt::format("expected seconds since 1970, found {}", Quote(text)));
-  }
-  return FromSeconds(seconds);
-}
-
 class RunCommand : public Command {
  public:
   explicit RunCommand(CLI::App& app) : inputs_(app) {
-    app.add_option("--output-dir", options_.output_directory, "Directory for the result files")
-        ->required();
+    AddRunOptions(app, options_);
     AddRunDirectoryOption(app, run_directory_);
     AddMachineOption(app, machine_);
-    AddParsedOption(app, "--start-at", options_.start_unix_time, ParseUnixTime,
-                    "Time zero, the same on every machine")
-        ->type_name("UNIX_TIME");
   }
 
   ExitStatus Run() override {

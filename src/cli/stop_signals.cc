@@ -25,9 +25,17 @@ StopSignals::~StopSignals() {
   pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr);
 }
 
-int StopSignals::CountStopRequests() {
+std::optional<siginfo_t> StopSignals::TakeSignal() {
   const timespec no_wait = {};
-  while (sigtimedwait(&signals_, nullptr, &no_wait) > 0) ++request_count_;
+  siginfo_t info = {};
+  if (sigtimedwait(&signals_, &info, &no_wait) <= 0) return std::nullopt;
+  ++request_count_;
+  return info;
+}
+
+int StopSignals::CountStopRequests() {
+  while (TakeSignal()) {
+  }
   return request_count_;
 }
 

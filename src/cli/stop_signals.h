@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <optional>
 
 namespace suvi {
 
@@ -13,6 +14,8 @@ class StopSignals {
   StopSignals& operator=(const StopSignals&) = delete;
   ~StopSignals();
 
+  // Returns the next signal that has arrived, which then counts as a stop request.
+  std::optional<siginfo_t> TakeSignal();
   // Counts the signals that have arrived since construction.
   int CountStopRequests();
   bool IsStopRequested() { return CountStopRequests() > 0; }

@@ -250,6 +250,7 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   const TimePoint read_time = GetMonotonicTime();
   CollectorOptions collector_options = ReadCollectorOptions(fabric, start_time);
   collector_options.attached_hosts = hosts.session().GetActiveHosts();
+  collector_options.samples_flows = flows.size() == 0;
   collector_options.read_changes = OpenChanges(fabric);
   EvidenceCollector collector = CreateCollector(fabric, collector_options);
   ProcessMonitor process_monitor(fabric, collector, collector_options, read_time);
@@ -270,7 +271,8 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   });
 
   for (bool is_drained = false; !is_drained;) {
-    std::this_thread::sleep_for(kCheckInterval);
+    const TimePoint sleep_time = GetMonotonicTime();
+    std::this_thread::sleep_until(std::min(sleep_time + kCheckInterval, sleep_time < start_time ? start_time : kNever));
     const TimePoint now = GetMonotonicTime();
     hosts.CheckThreads();
     process_monitor.Poll();
@@ -278,7 +280,11 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
     hosts.RecordHoldTimeout(topology_monitor.max_hold_timeout());
     const bool has_pending_faults = threads.CountRunning() > 1;
     std::string_view activity;
-    if (hosts.session().IsFinished() && now >= earliest_end_time) {
+    if (options.poll_application) {
+      const ApplicationState state = now < start_time ? ApplicationState::kRunning : options.poll_application();
+      is_drained = state == ApplicationState::kInterrupted ||
+                   (state == ApplicationState::kExited && !has_pending_faults);
+    } else if (hosts.session().IsFinished() && now >= earliest_end_time) {
       activity = has_pending_faults ? ", waiting for the last fault" : ", draining";
       is_drained = !has_pending_faults && drain_monitor.IsDrained(now);
       if (now - drain_monitor.last_activity_time() < kActivityMargin) collector.RecordActivity(now);
@@ -305,7 +311,7 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
 
 RunResult RunFlows(const Fabric& fabric, const FlowTable& flows, const RunOptions& options) {
   const uint64_t run_id = ChooseRunId(fabric, options);
-  const FileDescriptor lock = LockHostPorts(fabric);
+  const FileDescriptor lock = options.poll_application ? FileDescriptor() : LockHostPorts(fabric);
   auto [evidence, records] = RunTraffic(fabric, flows, options, run_id);
   // The evaluation's large tables cannot reuse the small blocks that the collector has freed.
   malloc_trim(0);
