@@ -47,7 +47,7 @@ Not exercised: separate machines, traffic on `reference`, older kernels, user na
 | A `taps` device that an earlier fabric had left made every later `up` fail | Starts | Fixed in `a78d7ddc` |
 | With about 450 new connections a second, 2 of 185 kills lost 3 frames each, in no counter | Not measured | The stated exception for a connection that is being accepted explains that rate; the instant of the kills was not observed |
 | A host sets its device down and up beside a dead ToR, and its UDP is reordered | The same | The device loses its permanent neighbor entry, and Linux reorders while ARP resolves. With the entry restored by hand, nothing is reordered |
-| `down` with 129 namespaces took 20 s | 8 s | One run of each, side by side; not investigated |
+| `down` with 129 namespaces took 20 s | 8 s | Each namespace now costs [three RCU grace periods](rails.md#why-down-is-slower) instead of one |
 
 Two results came from the check itself:
 

@@ -99,6 +99,9 @@ class NetnsCommand : public Command {
                       {"ip", FormatIpv4Address(address)},
                       {"namespace", FindHostNamespace(fabric, host).value()},
                       {"is_connected", fabric.IsHostConnected(host)}});
+      if (topology.servers.empty()) continue;
+      const Server* server = FindHostServer(topology, host);
+      rows.back()["server"] = server != nullptr ? OrderedJson(server->name) : OrderedJson();
     }
     PrintRows("namespaces", rows, is_json_);
   }

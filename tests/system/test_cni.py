@@ -135,6 +135,19 @@ def test_container_is_added_checked_and_deleted(fabric, make_container, version)
 
 
 @REQUIRES_ROOT
+@pytest.mark.skipif(not shutil.which("cnitool"), reason="needs cnitool, of conda-forge's cni")
+def test_cnitool_attaches_a_namespace(fabric, make_container, tmp_path):
+    container = make_container(fabric)
+    (tmp_path / "fabric.conflist").write_text(json.dumps(
+        BASE_CONFIG | {"plugins": [container.config]}))
+    environment = os.environ | {"NETCONFPATH": str(tmp_path), "CNI_PATH": str(PLUGIN.parent)}
+    for command, hosts in (("add", [0]), ("check", [0]), ("del", [])):
+        subprocess.run(["cnitool", command, "fabric", container.variables["netns"]],
+                       env=environment, check=True, timeout=TIMEOUT_S)
+        assert list_used_hosts(fabric) == hosts
+
+
+@REQUIRES_ROOT
 def test_check_finds_each_missing_resource(fabric, make_container):
     container = make_container(fabric)
     for change in ("link set net0 down", "address flush dev net0", "link delete net0",

@@ -41,7 +41,11 @@ def assert_no_refusals(fabric):
 
 def test_each_address_of_a_server_exchanges_data_with_each_of_another(rails):
     addresses = add_namespaces(rails, "server-0", "server-3")
+    assert [(row["host"], row["server"]) for row in rails.query("netns", "list")["namespaces"]] == [
+        (0, "server-0"), (2, "server-0"), (5, "server-3"), (7, "server-3")]
     assert list_devices(get_namespace(rails, 0)) == ["eth0", "eth1"]
+    for server in ("server-0", "server-3"):
+        run_in_host(rails, server, "sh", "-c", "echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter")
     with start_python(get_namespace(rails, 5), ECHO_SERVER):
         for destination in addresses[2:]:
             run_in_host(rails, "server-0", sys.executable, "-c", ECHO_CLIENT, destination)
