@@ -68,8 +68,9 @@ void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
        << std::quoted(record.namespace_id) << '\n'
        << std::quoted(record.device_alias) << '\n'
        << record.has_hook_programs << '\n'
-       << record.sent_counter_id << '\n'
-       << std::quoted(record.attachment_id) << std::endl;
+       << record.sent_counter_id << '\n';
+  if (!record.attachment_id.empty()) file << std::quoted(record.attachment_id) << '\n';
+  file.flush();
   CheckSystemCall(file ? 0 : -1, path.c_str());
   std::filesystem::rename(new_path, path);
 }
