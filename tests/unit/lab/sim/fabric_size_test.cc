@@ -1,5 +1,8 @@
 // What a start and a failure cost as a fabric grows, and switches with many links.
+#include <fmt/core.h>
+
 #include "base/work_count.h"
+#include "core/switch/switch_core.h"
 #include "lab/sim/record_filter.h"
 #include "lab/sim/test_fabric.h"
 #include "management/topology/clos.h"
@@ -53,8 +56,8 @@ TEST_F(FirstAnswerTest, EmptyTorAsksTheRacksWhoseEntriesAreOld) {
   fabric_.Inject("wipe", "tor-0-0");
   size_t received_count = 0;
   fabric_.SetDatagramFilter(MakeReportFilter([&](const Ack& ack) {
-    received_count += ack.egress_incarnation !=
-                      fabric_.GetSwitch("tor-0-1").core().routes().GetIncarnation(0);
+    received_count +=
+        ack.egress_incarnation != fabric_.GetSwitch("tor-0-1").core().routes().GetIncarnation(0);
     return false;
   }));
   fabric_.RunFor(20 * kProbePeriod);
@@ -63,8 +66,9 @@ TEST_F(FirstAnswerTest, EmptyTorAsksTheRacksWhoseEntriesAreOld) {
 
 // In links that searches have examined, for each switch and each direction of a link.
 TEST(FabricSizeTest, StartAndPlaneLossTakeAFewPassesOverTheMap) {
-  const Topology topology = BuildShape(
-      {.pods = 12, .tors_per_pod = 8, .aggs_per_pod = 4, .spines_per_plane = 2}, {"hold_timeout=32ms"});
+  const Topology topology =
+      BuildShape({.pods = 12, .tors_per_pod = 8, .aggs_per_pod = 4, .spines_per_plane = 2},
+                 {"hold_timeout=32ms"});
   uint64_t previous_count = thread_work_count.scanned_map_edges;
   const auto count_passes = [&] {
     const uint64_t count = thread_work_count.scanned_map_edges;
