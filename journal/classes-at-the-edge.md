@@ -25,4 +25,26 @@ Waiting until the earlier packets have left custody is not enough. Two more case
 - **A sent packet was given up.** A late copy could still be written. Within one channel, the next record's `base` prevents that. Now the other classes send nothing new until a report shows that the egress ToR has stored that `base`.
 - **The ingress ToR lost its state.** The new incarnation would take over one class, and leave the old one's packets in another. Now the default class's channel decides the owner of all four, and a takeover moves the port's queued packets into one FIFO.
 
-The campaign found one error: a restarted ToR forgot which class had paused a port with one queue, and took one frame too many at each start.
+The campaign found two errors, both of which let a buffer grow with each restart. A ToR forgot which class had paused a port with one queue, and took one frame too many. And it took a class that followers had filled beyond its ingress buffer for the legacy of a larger configuration, and moved the excess to the hold buffer.
+
+## Backlogs
+
+A backlog used to yield by multiplying its queue delays by 3 or more. Simulated, with six racks at 95% load and a pause of 80 P; the figure is the longest that a flow between two other racks outlasts its offer, 4.0 ms without the pause:
+
+| Variant | Offer of 300 ms | Offer of 1.5 s |
+|---|---|---|
+| The backlog for the rack is bulk on links, and multiplies its delays | 24.0 ms | 11.6 ms |
+| The same without multiplying | 24.3 ms | |
+| The rack's own hosts' traffic is a backlog too, on links | 3.9 ms | 19.0 ms |
+| And at the host port (chosen) | 3.3 ms | 12.3 ms |
+
+I had expected the backlog *for* the rack to be the cause, and its demotion gained nothing here. It did end another stall: beside 120 backlogs on one uplink, a flow's longest gap fell from 16 P to under 10.
+
+| Choice | Reason |
+|---|---|
+| One class lower, not bulk | A restarted ToR would otherwise hold its training traffic at the share of storage for four times its downtime |
+| Only a backlog of over 10 P | A spine that runs once in 12 P makes its paths fall silent in each cycle. The channels that this demoted then missed their bound, at 27.7 ms against 27 |
+| The window still grows by only a quarter in each round trip | Without that, three cases with slow switches stopped for up to 1.5 times their bound. It is a slow start, and no scheduler replaces it |
+| A channel that another one overtakes at a full uplink still sends one packet | Links know nothing of a channel whose only hop another one keeps full |
+
+The multiplied delays had hidden a bug. Records that lost their hop went behind the same batch's arrivals, whose reports then showed them as lost: 78 needless retransmissions of 300 packets, where the test allows 30.

@@ -10,7 +10,7 @@ proportion to the transit bytes imitated fair turns, and gave a transit sender [
 | Order | Rule |
 |---|---|
 | 1 | Probes, then acknowledgments |
-| 2 | Classes: strict priority with minimum shares (`ClassScheduler`). A record of a backlog counts as bulk |
+| 2 | Classes: strict priority with minimum shares (`ClassScheduler`). A record of a backlog counts as one class lower |
 | 3 | Within a class, sparse records first, up to 32 for each other one |
 | 4 | Then order of arrival. Only on a ToR's link with transit data: start-time fair queuing over channels, in which the ToR's own are one flow with the weight of their number |
 

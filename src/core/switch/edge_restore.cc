@@ -37,6 +37,7 @@ void Edge::Restore(const InheritedState& state) {
     egress_.Restore(state.write_progress);
     const Duration downtime = context_.now - context_.counters.commits.batch_time.Get();
     ingress_.Restore(!state.connections && downtime > context_.limits.give_up_timeout);
+    ingress_.RecordOwnOutage(downtime);
   } else {
     egress_.log().FinishInterruptedWrite(state.write_progress);
   }

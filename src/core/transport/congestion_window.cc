@@ -27,10 +27,6 @@ constexpr double kMaxUnusedFactor = 1.5;
 // too high.
 constexpr double kMaxGrowthPackets = 2;
 
-// A backlog multiplies queue delays by at least kMinBacklogFactor, up to kMaxBacklogDelay. It then
-// still gets a twentieth of the line rate, or what all others get.
-constexpr double kMinBacklogFactor = 3;
-constexpr double kMaxBacklogDelay = 9;
 // Of a backlog's window in one round trip, and so of the queue that it builds before a report.
 constexpr double kMaxBacklogGrowth = 0.25;
 
@@ -53,17 +49,11 @@ void CongestionWindow::RecordArrivals(uint32_t count, uint8_t queue_delay, TimeP
   if (size_ >= packet_size()) pacing_time_ = pause_start_ = pause_end_ = {};
 }
 
-// A queue of one dead interval counts as kMaxBacklogDelay, however long the round trip is.
 void CongestionWindow::RecordBacklogArrivals(uint32_t count, uint8_t queue_delay, TimePoint now,
                                              Duration round_trip) {
-  const double factor =
-      std::max(kMinBacklogFactor, kMaxBacklogDelay * ToSeconds(limits_.queue_target) /
-                                      ToSeconds(limits_.dead_interval));
-  const auto backlog_delay =
-      static_cast<uint8_t>(std::min(factor * queue_delay, kMaxBacklogDelay * kDelayUnitsPerTarget));
   const double max_size =
       size_ + kMaxBacklogGrowth * std::min(count * packet_size(), std::max(size_, packet_size()));
-  RecordArrivals(count, std::max(queue_delay, backlog_delay), now, round_trip);
+  RecordArrivals(count, queue_delay, now, round_trip);
   size_ = std::min(size_, max_size);
 }
 

@@ -84,7 +84,7 @@ class CongestionWindow {
   // `queue_delay` is the arrivals' mean, as records carry it. `round_trip` is the mean time that a
   // packet occupies the window.
   void RecordArrivals(uint32_t count, uint8_t queue_delay, TimePoint now, Duration round_trip);
-  // The same for a channel that drains the backlog of an outage, and yields to other traffic.
+  // The same for a channel that drains the backlog of an outage, whose window grows slowly.
   void RecordBacklogArrivals(uint32_t count, uint8_t queue_delay, TimePoint now,
                              Duration round_trip);
 

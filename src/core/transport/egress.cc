@@ -77,6 +77,8 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
   MeasureLag(active, header);
   active.arrival_time = context_.now;
   active.has_new_arrivals = true;
+  if (header.is_backlog != (active.channel->is_backlog != 0))
+    UpdateBacklog(active, header.is_backlog);
   RecordChange(active);
   if (header.base > active.window.cumulative()) {
     if (active.channel->is_sealed) UnsealChannel(active, header.base);
@@ -283,8 +285,32 @@ void Egress::Enqueue(ActiveChannel& active, Packet* packet) {
     return context_.pool.Release(packet);
   }
   ++active.channel->queued_count;
-  GetBuffer(active.key).queue.Push(packet);
-  ports_[active.key.port].waiting_classes |= GetClassBit(active.key.traffic_class);
+  PushPacket(active.key, *active.channel, packet);
+}
+
+void Egress::PushPacket(EgressChannelKey key, const Channel& channel, Packet* packet) {
+  if (channel.is_backlog) key.traffic_class = GetBacklogClass(key.traffic_class);
+  GetBuffer(key).queue.Push(packet);
+  ports_[key.port].waiting_classes |= GetClassBit(key.traffic_class);
+}
+
+// A channel's packets must all be in one queue. It enters the lower one only when it has none, so
+// that records which overtake each other cannot make it sort that queue again and again.
+void Egress::UpdateBacklog(ActiveChannel& active, bool is_backlog) {
+  Channel& channel = *active.channel;
+  if (is_backlog && channel.queued_count > 0) return;
+  channel.is_backlog = is_backlog;
+  if (channel.queued_count == 0) return;
+  const HostPortIndex port = active.key.port;
+  const TrafficClass backlog_class = GetBacklogClass(active.key.traffic_class);
+  SenderQueue& queue = ports_[port].buffers[backlog_class].queue;
+  PacketQueue packets;
+  while (!queue.empty()) packets.PushBack(queue.Pop());
+  ports_[port].waiting_classes &= ~GetClassBit(backlog_class);
+  packets.Drain([&](Packet* packet) {
+    const EgressChannelKey key = GetKey(port, *packet);
+    PushPacket(key, GetChannel(key), packet);
+  });
 }
 
 void Egress::DiscardHeld(EgressChannelKey key, PacketQueue packets) {

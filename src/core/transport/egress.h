@@ -95,7 +95,9 @@ class Egress {
     ActiveChannel* active = nullptr;
     Incarnation owner = 0;
     // Packets that are released and not yet written, of this owner or earlier ones.
-    uint32_t queued_count : 31 = 0;
+    uint32_t queued_count : 30 = 0;
+    // Its queued packets are in the queue of GetBacklogClass.
+    uint32_t is_backlog : 1 = 0;
     uint32_t is_sealed : 1 = 0;
     // Of the most recently sent record that has arrived.
     std::optional<ChannelTimestamp> newest_timestamp;
@@ -190,6 +192,8 @@ class Egress {
   void MeasureLag(ActiveChannel& active, const DataHeader& header);
   void HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage);
   void Enqueue(ActiveChannel& active, Packet* packet);
+  void PushPacket(EgressChannelKey key, const Channel& channel, Packet* packet);
+  void UpdateBacklog(ActiveChannel& active, bool is_backlog);
   void DiscardHeld(EgressChannelKey key, PacketQueue packets);
   void RecordChange(ActiveChannel& active);
   uint32_t GetGrant(EgressChannelKey key);

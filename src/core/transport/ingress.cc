@@ -54,11 +54,11 @@ IngressChannel& Ingress::GetChannel(ChannelKey key) {
   if (channel == nullptr) {
     identity.next_sequence = std::max(identity.next_sequence, first_sequence_);
     ++paths_[key.host.rack].channel_count;
-    channel = channels_.Create(IngressChannel::Environment{context_, router_, ledger_, sender_pool_,
-                                                           drop_budget_, stalls_},
-                               key, identity, paths_[key.host.rack],
-                               ledger_.GetAccounts(channels_.GetNextIndex()),
-                               unsettled_classes_[GetHostIndex(key.host)]);
+    channel = channels_.Create(
+        IngressChannel::Environment{context_, router_, ledger_, sender_pool_, drop_budget_, stalls_,
+                                    own_backlog_end_time_},
+        key, identity, paths_[key.host.rack], ledger_.GetAccounts(channels_.GetNextIndex()),
+        unsettled_classes_[GetHostIndex(key.host)]);
     TrackClassOrder(*channel);
     channels_.PrefetchNextSlot(kNewChannelFootprint);
     PrefetchElements(ledger_.GetAccounts(channels_.GetNextIndex()));
@@ -187,8 +187,17 @@ void Ingress::HandleStall(Duration duration) {
       if (rack != context_.config.id) paths_[rack].RequireAnswer(context_.now);
     }
   }
+  RecordOwnOutage(duration);
   // Pacing and the loss timers go on during the stall, as the fabric does.
   stalls_.RecordStall(duration, context_.now, context_.limits);
+}
+
+void Ingress::RecordOwnOutage(Duration duration) {
+  const SwitchLimits& limits = context_.limits;
+  if (duration <= IngressChannel::kMinBacklogPeriods * limits.probe_period) return;
+  const Duration drain_time =
+      IngressChannel::kDrainTimeFactor * std::min(duration, limits.give_up_timeout);
+  own_backlog_end_time_ = std::max(own_backlog_end_time_, context_.now + drain_time);
 }
 
 void Ingress::UpdateDeadline(IngressChannel& channel) {

@@ -47,6 +47,8 @@ class Ingress {
   // Call before Poll if the route status or the incarnation of any rack may have changed.
   void UpdatePaths();
   void HandleStall(Duration duration);
+  // This ToR has just read no host for `duration`, so their traffic is a backlog for a while.
+  void RecordOwnOutage(Duration duration);
   // Asks some silent racks for an answer, so that a later packet need not wait for one.
   void EndPeriod();
 
@@ -157,6 +159,7 @@ class Ingress {
   SenderQueue::SenderPool sender_pool_;
   size_t drop_budget_ = 0;
   GiveUpTimer::Stalls stalls_;
+  TimePoint own_backlog_end_time_ = TimePoint::min();
   ObjectPool<IngressChannel> channels_;
   // By index in channels_: when each needs RunTimers. An idle one is destroyed by the next call.
   DeadlineTable timer_deadlines_;

@@ -45,6 +45,13 @@ class IngressChannel {
  public:
   using Account = AdmissionLedger::Account;
 
+  // After an outage the destination's link is full, so an account above its fair share still grows
+  // while the others drain. At 80% load, all backlogs take this many times the outage to drain.
+  static constexpr int kDrainTimeFactor = 4;
+  // A ToR whose whole backlog takes less time on one link cannot delay other traffic beyond the
+  // promise, so a brief silence costs no channel its class.
+  static constexpr int kMinBacklogPeriods = 10;
+
   struct Environment {
     SwitchContext& context;
     RecordRouter& router;
@@ -53,6 +60,8 @@ class IngressChannel {
     // How many more queued packets the channels may drop in this batch.
     size_t& drop_budget;
     const GiveUpTimer::Stalls& stalls;
+    // Until then, the hosts send what waited for this ToR.
+    const TimePoint& own_backlog_end_time;
   };
 
   IngressChannel(const Environment& environment, ChannelKey key, ChannelIdentity& identity,
@@ -71,10 +80,12 @@ class IngressChannel {
   [[nodiscard]] uint64_t GetBase() const {
     return sent_.empty() ? identity_.next_sequence : sent_.front()->sequence;
   }
-  // The backlog of an outage yields to all other traffic on the links.
-  [[nodiscard]] bool IsBacklog() const { return has_backlog_ && IsDraining(); }
+  // The backlog of an outage of either end yields on the links and at the host port.
+  [[nodiscard]] bool IsBacklog() const {
+    return (has_backlog_ && IsDraining()) || context_.now < own_backlog_end_time_;
+  }
   [[nodiscard]] TrafficClass GetSchedulingClass() const {
-    return IsBacklog() ? kBulkClass : traffic_class_;
+    return IsBacklog() ? GetBacklogClass(traffic_class_) : traffic_class_;
   }
   // Nothing but the identity needs to be kept.
   [[nodiscard]] bool IsIdle() const {
@@ -220,6 +231,7 @@ class IngressChannel {
   RecordRouter& router_;
   AdmissionLedger& ledger_;
   size_t& drop_budget_;
+  const TimePoint& own_backlog_end_time_;
   std::span<Account> accounts_;
   ChannelIdentity& identity_;
   RackPath& path_;

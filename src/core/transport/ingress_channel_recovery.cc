@@ -4,13 +4,6 @@
 namespace suvi {
 namespace {
 
-// After an outage the destination's link is full, so an account above its fair share still grows
-// while the others drain. At 80% load, all backlogs take this many times the outage to drain.
-constexpr int kDrainTimeFactor = 4;
-// A ToR whose whole backlog takes less time on one link cannot delay other traffic beyond the
-// promise, so a brief silence costs no channel its class.
-constexpr int kMinBacklogPeriods = 10;
-
 // Reads the states that an acknowledgment reports, for ascending sequences.
 class ReportCursor {
  public:

@@ -166,6 +166,22 @@ TEST_F(ClassTest, HostPortServesByPriorityAndMinimumShare) {
   EXPECT_NEAR(std::ranges::count(classes_, kBulkClass), 20 - 4, 1);
 }
 
+TEST_F(ClassTest, BacklogWaitsOneClassLowerAtTheHostPortUntilItEnds) {
+  writes_per_step_ = 0;
+  SendPackets(kDefaultClass, 1, 2);
+  RunFor(kStep);
+  ingress().RecordOwnOutage(100 * kStep);
+  SendPackets(kTrainingClass, 2, 2);
+  RunFor(kStep);
+  WritePackets(1);
+  // The next packet ends the backlog, and must not pass those in the lower queue.
+  RunFor(400 * kStep);
+  SendPackets(kTrainingClass, 2);
+  RunFor(kStep);
+  WritePackets(SIZE_MAX);
+  EXPECT_THAT(numbers_, ElementsAre(1, 3, 4, 5, 2));
+}
+
 TEST_F(ClassTest, FlowThatChangesItsClassWaitsForItsEarlierPacketsOnly) {
   SendPackets(kBulkClass, 1);
   SendPackets(kTrainingClass, 1, ClassOrder::kMaxFollowerCount + 2);

@@ -42,7 +42,7 @@ TEST(DataRecordTest, RoundTripsSequencesOfEveryWidth) {
   }
 }
 
-TEST(DataRecordTest, BacklogIsScheduledAsBulkAndKeepsItsChannelClass) {
+TEST(DataRecordTest, BacklogIsScheduledOneClassLowerAndKeepsItsChannelClass) {
   std::vector<uint8_t> buffer;
   DataHeader header{
       .traffic_class = kTrainingClass, .ingress_incarnation = 5, .sequence = 1, .base = 1};
@@ -50,7 +50,7 @@ TEST(DataRecordTest, BacklogIsScheduledAsBulkAndKeepsItsChannelClass) {
 
   header.is_backlog = true;
   const RoutedRecord record(BuildDataRecord(header, 40, buffer));
-  EXPECT_EQ(record.scheduling_class(), kBulkClass);
+  EXPECT_EQ(record.scheduling_class(), kDefaultClass);
   const DataHeader parsed = ParseDataRecord(record).value().header;
   EXPECT_EQ(parsed.traffic_class, kTrainingClass);
   EXPECT_TRUE(parsed.is_backlog);

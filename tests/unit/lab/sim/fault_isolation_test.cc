@@ -73,15 +73,15 @@ TEST(FaultIsolationTest, BacklogDelaysNoUnaffectedFlowDuringOrAfterAnOutage) {
 
 // Each host sends and receives frames at `load` of its link rate. Returns the longest time for
 // which a flow between two other racks than tor-1-0 outlasts its offer.
-Duration MeasureUnaffectedFlowDelay(double load, std::string_view fault_rows) {
-  constexpr Duration kOfferTime = 300ms;
+Duration MeasureUnaffectedFlowDelay(double load, std::string_view fault_rows,
+                                    Duration offer_time = 300ms) {
   constexpr HostIndex kHostCount = 12;
   const double payload_bps = load * kLinkBps * 1472 / 1514;
   FlowTable flows;
   for (HostIndex source = 0; source < kHostCount; ++source) {
     for (const auto& [offset, share] : {std::pair(2, 0.6), {5, 0.3}, {7, 0.1}}) {
       flows.AddFlow(
-          MakeFlow(source, (source + offset) % kHostCount, share * payload_bps, kOfferTime));
+          MakeFlow(source, (source + offset) % kHostCount, share * payload_bps, offer_time));
     }
   }
   const SimulationResult result = TestFabric(BuildTestClos()).Simulate(flows, fault_rows);
@@ -89,15 +89,23 @@ Duration MeasureUnaffectedFlowDelay(double load, std::string_view fault_rows) {
   Duration longest{};
   for (const FlowResult& flow : result.run.flows) {
     if (flow.source / 2 == kFailedHost / 2 || flow.destination / 2 == kFailedHost / 2) continue;
-    longest = std::max(longest, flow.GetCompletionTime() - kOfferTime);
+    longest = std::max(longest, flow.GetCompletionTime() - offer_time);
   }
   return longest;
 }
 
-TEST(KnownIssueTest, BacklogDelaysNoUnaffectedFlowOnNearlyFullLinks) {
+TEST(FaultIsolationTest, BacklogDelaysNoUnaffectedFlowOnNearlyFullLinks) {
   const double max_seconds = ToSeconds(MeasureUnaffectedFlowDelay(0.95, "") + kMaxExtraDelay);
   const double delay_seconds =
       ToSeconds(MeasureUnaffectedFlowDelay(0.95, "0.02,pause,tor-1-0,\n0.1,resume,tor-1-0,"));
+  EXPECT_LE(delay_seconds, max_seconds);
+}
+
+// The offer ends 80 periods after the backlog has returned to its class.
+TEST(KnownIssueTest, BacklogThatOutlastsItsLowerClassDelaysNoUnaffectedFlow) {
+  const double max_seconds = ToSeconds(MeasureUnaffectedFlowDelay(0.95, "") + kMaxExtraDelay);
+  const double delay_seconds = ToSeconds(
+      MeasureUnaffectedFlowDelay(0.95, "0.02,pause,tor-1-0,\n0.1,resume,tor-1-0,", 500ms));
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay_seconds, max_seconds), "delay_seconds");
 }
 
