@@ -65,6 +65,12 @@ class AdmissionLedger {
     return get_accounts(channel_index);
   }
 
+  [[nodiscard]] bool HasSentSeveralClasses(HostPortIndex index) const {
+    return std::ranges::count_if(context_.counters.host_classes[index], [](const auto& counters) {
+             return counters.sent.packets.Get() > 0;
+           }) > 1;
+  }
+
   // Of all ports.
   [[nodiscard]] size_t held_size() const { return held_size_; }
 
@@ -266,12 +272,6 @@ class AdmissionLedger {
     return std::chrono::nanoseconds(kPacketTimeNs +
                                     PacketPool::GetSlotSize(packet.slot) / kBytesPerNs);
   }
-  [[nodiscard]] bool HasSentSeveralClasses(HostPortIndex index) const {
-    return std::ranges::count_if(context_.counters.host_classes[index], [](const auto& counters) {
-             return counters.sent.packets.Get() > 0;
-           }) > 1;
-  }
-
   // `count` is 1 or -1.
   void AddToPort(const Packet& packet, ptrdiff_t count) {
     Port& port = ports_[packet.source_port];

@@ -165,6 +165,7 @@ void Ingress::UpdatePaths() {
 }
 
 void Ingress::EndPeriod() {
+  PollUnsettledChannels();
   for (size_t count = 0; count < kPolledRacksPerPeriod; ++count) {
     polled_rack_ = (polled_rack_ + 1) % paths_.size();
     if (paths_[polled_rack_].PollRequest(context_.now, context_.limits))

@@ -104,12 +104,14 @@ class Ingress {
   IngressChannel& GetChannel(ChannelKey key);
   void RequestAnswer(ChannelKey key);
 
-  // These five are in ingress_classes.cc.
+  // These are in ingress_classes.cc.
   void TrackClassOrder(IngressChannel& new_channel);
   void ReleaseClassOrder(HostLocation host);
   // For a packet that is charged only to its port. May change its class.
   IngressChannel& ChooseChannel(Packet& packet);
+  void RequestAnswers(HostLocation host, ClassSet classes);
   void ServeSiblings();
+  void PollUnsettledChannels();
   void SettleChannel(ChannelKey key, const Ack& ack);
 
   void RestorePacket(const PacketRecord& record, Slot slot);
@@ -143,6 +145,8 @@ class Ingress {
   ClassTable<Destination> destinations_;
   // See ingress_classes.cc. The first is by HostIndex.
   std::vector<ClassSet> unsettled_classes_;
+  // The host that PollUnsettledChannels examines next.
+  HostLocation polled_host_;
   std::map<HostLocation, ClassOrder> class_orders_;
   std::set<HostLocation> hosts_with_sibling_work_;
   // Those with ChannelIdentity::is_recalling, and with awaits_recall.

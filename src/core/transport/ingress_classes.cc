@@ -36,6 +36,12 @@ IngressChannel& Ingress::ChooseChannel(Packet& packet) {
   return GetChannel({packet.destination, traffic_class});
 }
 
+void Ingress::RequestAnswers(HostLocation host, ClassSet classes) {
+  for (; classes != 0; classes &= classes - 1) {
+    RequestAnswer({host, static_cast<TrafficClass>(std::countr_zero(classes))});
+  }
+}
+
 void Ingress::ServeSiblings() {
   while (!hosts_with_sibling_work_.empty()) {
     const HostLocation host =
@@ -44,15 +50,31 @@ void Ingress::ServeSiblings() {
     ForEachChannelTo(host, [&](IngressChannel& channel) {
       requested_classes |= channel.TakeRequestedSiblings();
     });
-    for (; requested_classes != 0; requested_classes &= requested_classes - 1) {
-      RequestAnswer({host, static_cast<TrafficClass>(std::countr_zero(requested_classes))});
-    }
+    RequestAnswers(host, requested_classes);
     const auto order = class_orders_.find(host);
     if (order == class_orders_.end() || !order->second.has_changed()) continue;
     order->second.TakeReadyPackets().Drain([&](Packet* packet) {
       GetChannel({host, packet->traffic_class}).EndWait(packet);
     });
     ForEachChannelTo(host, [&](IngressChannel& channel) { Schedule(channel); });
+  }
+}
+
+// So that a later packet need not wait for the report. With one class in use, none would.
+void Ingress::PollUnsettledChannels() {
+  if (context_.custody->header().sequences.unsettled_classes == 0) return;
+  bool has_several_classes = false;
+  for (size_t port = 0; port < context_.config.host_ports.size(); ++port) {
+    has_several_classes |= ledger_.HasSentSeveralClasses(port);
+  }
+  if (!has_several_classes) return;
+  const AddressPlan& addresses = context_.config.addresses;
+  const HostLocation host = polled_host_;
+  if (++polled_host_.port == addresses.GetHostCount(host.rack)) {
+    polled_host_ = {static_cast<RackId>((host.rack + 1) % addresses.rack_count()), 0};
+  }
+  if (router_.GetRouteStatus(host.rack) == RouteStatus::kTrusted) {
+    RequestAnswers(host, unsettled_classes_[GetHostIndex(host)]);
   }
 }
 

@@ -245,6 +245,20 @@ TEST_F(ClassTest, LateCopyOfAGivenUpPacketFollowsNoLaterOneOfAnotherClass) {
   }
 }
 
+TEST_F(ClassTest, IdleChannelSettlesBeforeAnotherClassNeedsIt) {
+  for (const TrafficClass traffic_class : {kTrainingClass, kBulkClass}) {
+    source_.counters->host_classes[0][traffic_class].sent.Record(1);
+  }
+  GiveUpPacket();
+  for (int period = 0; period < 4; ++period) {
+    ingress().EndPeriod();
+    RunFor(5 * kStep);
+  }
+  SendPackets(kTrainingClass, 1);
+  RunFor(kStep);
+  EXPECT_THAT(numbers_, ElementsAre(2));
+}
+
 TEST_F(ClassTest, TakeoverInOneClassEndsThePreviousOwnersOthers) {
   writes_per_step_ = 0;
   SendPackets(kBulkClass, 1);
