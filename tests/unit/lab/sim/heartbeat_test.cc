@@ -105,10 +105,13 @@ TEST_P(LateBatchTest, HidesNoFailure) {
 TEST_P(LateBatchTest, LeavesFailoverToBeJudged) {
   const SimulationResult result =
       fabric_.Simulate(MakeRackMesh(fabric_.topology(), 2e6, 900ms),
+                       "0.02,cut,tor-2-0:agg-2-0,\n0.05,heal,tor-2-0:agg-2-0,\n"
+                       "0.06,cut,tor-0-0:agg-0-1,\n0.09,heal,tor-0-0:agg-0-1,\n"
+                       "0.13,cut,tor-1-0:agg-1-0,\n0.16,heal,tor-1-0:agg-1-0,\n"
                        "0.2,kill,agg-0-0,\n0.4,pause,agg-1-0,\n0.6,cut-one-way,tor-2-0:agg-2-0,");
   EXPECT_TRUE(IsLossless(result));
   const FailoverStatistics& statistics = result.run.verdicts.failover;
-  // A wire that has been idle for 10 periods has nothing to fail over.
+  // A wire that has been idle for 10 periods has nothing to fail over, so only some faults count.
   EXPECT_GE(statistics.fault_count, gap_ < 10 * kProbePeriod ? 3 : 2);
   EXPECT_EQ(statistics.judged_fault_count, statistics.fault_count);
 }

@@ -210,10 +210,9 @@ TEST(LateFailoverTest, DetourIsLeftInTimeBehindOlderChangesOfNearerSwitches) {
 }
 
 // The reporters raise their grades 20 periods into the stall, just as d reports the cut.
-TEST(KnownIssueTest, DetourIsLeftInTimeAmongSimultaneousChangesOfNearerSwitches) {
+TEST(LateFailoverTest, DetourIsLeftInTimeAmongSimultaneousChangesOfNearerSwitches) {
   const MapLagOptions options{.added_hop_count = 2, .reporters_neighbor = "c", .lead_periods = 15};
-  const uint64_t late_count = CountLatePacketsWhileMapLags(R"("y:z", "y:b")", options);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+  EXPECT_EQ(CountLatePacketsWhileMapLags(R"("y:z", "y:b")", options), 0);
 }
 
 TEST(LateFailoverTest, ShortCutAfterADelaySpikeRevivesNoFailedPath) {

@@ -50,7 +50,7 @@ TEST(ClosTest, EveryHostOf2048RacksHasItsOwnAddress) {
 
 TEST(ClosTest, RefusesShapesPastALimit) {
   const Rate rate = Rate::FromBitsPerSecond(1e6);
-  EXPECT_THAT([&] { BuildClos({2, 60, 1, 5, 1, rate}); }, ThrowsInputError("is 65"));
+  EXPECT_THAT([&] { BuildClos({2, 250, 1, 5, 1, rate}); }, ThrowsInputError("is 255"));
   EXPECT_THAT([&] { BuildClos({2, 1, 1, 0, 1, rate}); }, ThrowsInputError("spines_per_plane"));
   EXPECT_THAT([&] { BuildClos({64, 32, 1, 1, 62, rate}); }, ThrowsInputError("too small"));
 }
