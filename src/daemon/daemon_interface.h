@@ -72,6 +72,8 @@ inline constexpr off_t kSuccessorLockOffset = 1;
 
 // File names within the run directory. Sockets are named by number, so that their names are short.
 // The bytes of a ConfiguredGraph, which all switches map. It is replaced, and never changed.
+// `up` holds an exclusive flock on it while it spawns switches, which wait for that. Otherwise the
+// first ones would flood the links of the last ones as down, and then as removed.
 inline constexpr const char* kGraphFileName = "fabric.graph";
 
 inline std::string GetConfigFileName(const std::string& switch_name) {

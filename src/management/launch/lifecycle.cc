@@ -1,6 +1,8 @@
 #include "management/launch/lifecycle.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -135,6 +137,22 @@ std::vector<SwitchConfig> ConfigureSwitches(Topology& topology,
   return configs;
 }
 
+void SpawnSwitches(const Fabric& fabric, const StartOptions& options) {
+  const fs::path graph_path = fabric.directory() / kGraphFileName;
+  const FileDescriptor barrier(
+      CheckSystemCall(open(graph_path.c_str(), O_RDONLY | O_CLOEXEC), graph_path.c_str()));
+  CheckSystemCall(flock(barrier.get(), LOCK_EX | LOCK_NB), graph_path.c_str());
+  const std::vector<SwitchId>& switches = fabric.local_switches();
+  RunOnThreads(
+      CountStartThreads(switches.size()), switches.size(),
+      [&](size_t index) {
+        fabric.GetProcess(switches[index]).Spawn(fabric.MakeSpawnOptions(switches[index]));
+      },
+      [&](size_t index) {
+        if (options.on_progress) options.on_progress("spawning switches", index, switches.size());
+      });
+}
+
 // Sends READY=1 to $NOTIFY_SOCKET, as sd_notify(3) specifies. A failure is ignored: a service
 // manager that waits for the message has its own timeout.
 void NotifyServiceManager() {
@@ -202,13 +220,7 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
     }
     WaitForHolders(directory);
     if (options.on_created) options.on_created(directory);
-    RunOnThreads(CountStartThreads(switches.size()), switches.size(),
-        [&](size_t index) {
-          fabric.GetProcess(switches[index]).Spawn(fabric.MakeSpawnOptions(switches[index]));
-        },
-        [&](size_t index) {
-          if (options.on_progress) options.on_progress("spawning switches", index, switches.size());
-        });
+    SpawnSwitches(fabric, options);
     lock.Release();
     WaitUntilReady(fabric, options);
     return fabric;
