@@ -8,7 +8,7 @@
 
 namespace suvi {
 
-// The nodes of a map whose incoming links have changed, for readers that keep their own position.
+// Lists the nodes of a map that have changed, for readers that keep their own position.
 // Zero is a position before every record.
 class NodeChangeLog {
  public:

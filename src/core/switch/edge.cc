@@ -101,7 +101,7 @@ TimePoint Edge::Poll() {
   echo_.SendRequests();
   const uint32_t change_count = forwarder_.routes().change_count();
   if (std::exchange(route_change_count_, change_count) != change_count) {
-    ingress_.UpdatePaths();
+    for (const RackId rack : forwarder_.routes().changed_racks()) ingress_.UpdatePath(rack);
     were_uplinks_full_ = {};
   }
   ingress_.Poll();

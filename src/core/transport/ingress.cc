@@ -128,40 +128,36 @@ void Ingress::ResumeDeferredRequests(RackId rack) {
   });
 }
 
-void Ingress::HandleRouteChange() {
-  for (size_t rack = 0; rack < paths_.size(); ++rack) {
-    const Rack& path = paths_[rack];
-    if (path.channel_count == 0) continue;
-    if (path.is_trusted() && router_.GetRouteStatus(rack) == RouteStatus::kTrusted &&
-        router_.GetIncarnation(rack) == path.advertised_incarnation) {
-      continue;
-    }
-    ForEachChannelTo(rack, [&](IngressChannel& channel) {
-      channel.HandleRouteChange();
-      Schedule(channel);
-    });
+void Ingress::HandleRouteChange(RackId rack) {
+  const Rack& path = paths_[rack];
+  if (path.is_trusted() && router_.GetRouteStatus(rack) == RouteStatus::kTrusted &&
+      router_.GetIncarnation(rack) == path.advertised_incarnation) {
+    return;
   }
+  ForEachChannelTo(rack, [&](IngressChannel& channel) {
+    channel.HandleRouteChange();
+    Schedule(channel);
+  });
 }
 
-void Ingress::UpdatePaths() {
-  for (size_t rack = 0; rack < paths_.size(); ++rack) {
-    if (rack == context_.config.id) continue;
-    Rack& path = paths_[rack];
-    const bool was_trusted = path.is_trusted();
-    bool is_released = false;
-    if (path.RecordRoute(router_.GetRouteStatus(rack), router_.GetIncarnation(rack),
-                         context_.now)) {
-      is_released = path.AcceptAliveTime(router_.GetAliveTime(rack), context_);
-      if (!is_released) RequestAnswer({{static_cast<RackId>(rack), 0}});
-    }
-    const bool has_lost_trust = was_trusted && !path.is_trusted();
-    if (!std::exchange(path.has_unused_answer, false) && !has_lost_trust && !is_released) continue;
-    ForEachChannelTo(rack, [&](IngressChannel& channel) {
-      if (has_lost_trust) channel.HandleUntrustedRoute();
-      path.has_unused_answer |= channel.has_unused_answer();
-      Schedule(channel);
-    });
+void Ingress::UpdatePath(RackId rack) {
+  if (rack == context_.config.id) return;
+  Rack& path = paths_[rack];
+  const bool was_trusted = path.is_trusted();
+  bool is_released = false;
+  if (path.RecordRoute(router_.GetRouteStatus(rack), router_.GetIncarnation(rack), context_.now)) {
+    is_released = path.AcceptAliveTime(router_.GetAliveTime(rack), context_);
+    // Among unequal links, the answer is also the only sample of the round trip before any data.
+    if (!is_released || context_.limits.round_trip < context_.limits.max_round_trip)
+      RequestAnswer({{rack, 0}});
   }
+  const bool has_lost_trust = was_trusted && !path.is_trusted();
+  if (!std::exchange(path.has_unused_answer, false) && !has_lost_trust && !is_released) return;
+  ForEachChannelTo(rack, [&](IngressChannel& channel) {
+    if (has_lost_trust) channel.HandleUntrustedRoute();
+    path.has_unused_answer |= channel.has_unused_answer();
+    Schedule(channel);
+  });
 }
 
 void Ingress::EndPeriod() {

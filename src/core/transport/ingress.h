@@ -43,9 +43,9 @@ class Ingress {
   // For an acknowledgment that HandleAck will take soon, and for what most batches touch.
   void PrefetchChannel(ChannelKey key);
   void PrefetchActiveChannels() const { channels_.PrefetchLiveObjects(6 * kCacheLineSize); }
-  void HandleRouteChange();
-  // Call before Poll if the route status or the incarnation of any rack may have changed.
-  void UpdatePaths();
+  void HandleRouteChange(RackId rack);
+  // Call before Poll if the route status or the incarnation of `rack` may have changed.
+  void UpdatePath(RackId rack);
   void HandleStall(Duration duration);
   // This ToR has just read no host for `duration`, so their traffic is a backlog for a while.
   void RecordOwnOutage(Duration duration);

@@ -58,7 +58,7 @@ class ClassTest : public testing::Test {
   }
   void SetRoute(bool is_up) {
     source_.process->router.advertised = is_up ? destination_.process->context.incarnation : 0;
-    ingress().HandleRouteChange();
+    ingress().HandleRouteChange(1);
   }
 
   // Packets are numbered from 1. A `flow_hash` of zero makes a fragment.

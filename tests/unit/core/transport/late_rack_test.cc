@@ -174,7 +174,7 @@ TEST(LateRackTest, UnderOverloadOnlyAMuchLaterRecordShowsALoss) {
 size_t CountRouterQueries(HostPortIndex channel_count,
                           const std::function<void(IngressTor&)>& action) {
   TorPair tors(channel_count);
-  tors.ingress.ingress.UpdatePaths();
+  tors.ingress.ingress.UpdatePath(1);
   tors.RunPeriods(100, 4 * kServiceRate, kServiceRate);
   const size_t old_count = tors.ingress.router.query_count;
   action(tors.ingress);
@@ -184,8 +184,8 @@ size_t CountRouterQueries(HostPortIndex channel_count,
 TEST(BacklogWorkTest, StallAndChangeOfOtherRoutesVisitNoChannel) {
   const auto change_routes = [](IngressTor& tor) {
     tor.ingress.HandleStall(tor.limits.probe_period);
-    tor.ingress.HandleRouteChange();
-    tor.ingress.UpdatePaths();
+    tor.ingress.HandleRouteChange(1);
+    tor.ingress.UpdatePath(1);
     tor.Poll();
   };
   EXPECT_EQ(CountRouterQueries(kMaxHostsPerRack, change_routes),

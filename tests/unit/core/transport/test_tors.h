@@ -149,7 +149,7 @@ struct IngressTor : TestContext {
 
   void SetRoute(Incarnation advertised) {
     router.advertised = advertised;
-    ingress.HandleRouteChange();
+    ingress.HandleRouteChange(1);
   }
   [[nodiscard]] uint64_t GetLostCount() const {
     return counters->dropped.GetTotal() + counters->unconfirmed.GetTotal();
