@@ -6,6 +6,17 @@
 #include "emulation/heartbeat_account.h"
 
 namespace suvi {
+namespace {
+
+// Without rules it validates nothing, since the result affects only the frame's time.
+TrafficClass PeekClass(const ClassPlan& plan, Bytes frame) {
+  constexpr size_t kDscpOffset = kEthernetHeaderSize + 1;
+  return plan.rules.empty() && frame.size() > kDscpOffset
+             ? plan.dscp_classes[frame[kDscpOffset] >> 2]
+             : plan.ClassifyFrame(frame);
+}
+
+}  // namespace
 
 struct EmulatedSwitch::Parts {
   Parts(SwitchConfig switch_config, SharedState shared_state, SwitchOutput& output, uint64_t seed,
@@ -136,7 +147,8 @@ void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read
   parts_->core.GetHostPort(port).SetInputStale(is_stale);
   const size_t size = std::max(frame.size(), kEthernetHeaderSize);
   parts_->host_input_sizes[port] += size;
-  const TimePoint ready_time = parts_->wires.timing().ScheduleHostInput(port, size, read_time);
+  const TimePoint ready_time = parts_->wires.timing().ScheduleHostInput(
+      port, size, read_time, PeekClass(class_plan(), frame));
   parts_->wires.waits().RecordHostInput(port, ready_time);
   parts_->core.HandleFrame(port, frame, ready_time);
 }

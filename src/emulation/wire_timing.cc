@@ -128,12 +128,21 @@ void WireTiming::RecordHostOutput(HostPortIndex port, size_t byte_count) {
   hosts_[port].shaper.MarkInUse();
 }
 
-TimePoint WireTiming::ScheduleHostInput(HostPortIndex port, size_t frame_size,
-                                        TimePoint read_time) {
-  SerializationClock& clock = hosts_[port].input_clock;
-  clock.AdvanceTo(read_time);
-  return clock.Append(
-      config_.host_ports[port].rate.GetExactTransferTime(static_cast<double>(frame_size)));
+TimePoint WireTiming::ScheduleHostInput(HostPortIndex port, size_t frame_size, TimePoint read_time,
+                                        TrafficClass traffic_class) {
+  HostLink& host = hosts_[port];
+  const ExactDuration duration =
+      config_.host_ports[port].rate.GetExactTransferTime(static_cast<double>(frame_size));
+  host.input_clock.AdvanceTo(read_time);
+  TimePoint finish_time = host.input_clock.Append(duration);
+  // As in ScheduleRecord: a real link would not have begun the lower classes' frames yet.
+  const std::span times = host.input_finish_times;
+  if (times.back() > times[traffic_class] && !config_.is_driver_ideal) {
+    finish_time = std::min(finish_time, std::max(read_time, times[traffic_class]) +
+                                            std::chrono::ceil<Duration>(duration));
+  }
+  for (TimePoint& time : times.subspan(traffic_class)) time = std::max(time, finish_time);
+  return finish_time;
 }
 
 }  // namespace suvi

@@ -75,7 +75,8 @@ class WireTiming {
   }
   void SetHostTap(HostPortIndex port, bool is_tap) { hosts_[port].is_tap = is_tap; }
   // Returns when a frame that was first seen at `read_time` has crossed the host link.
-  TimePoint ScheduleHostInput(HostPortIndex port, size_t frame_size, TimePoint read_time);
+  TimePoint ScheduleHostInput(HostPortIndex port, size_t frame_size, TimePoint read_time,
+                              TrafficClass traffic_class);
 
  private:
   // A TAP port dates its queued frames, so its link stays busy without a lookahead, which would
@@ -98,6 +99,8 @@ class WireTiming {
     Shaper shaper;
     WireSchedule schedule;
     SerializationClock input_clock;
+    // When the last frame of that class or a higher one has crossed the link.
+    PerClass<TimePoint> input_finish_times = {};
     bool is_tap = false;
   };
 

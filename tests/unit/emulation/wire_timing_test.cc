@@ -66,6 +66,18 @@ TEST_F(WireTimingTest, HigherClassPassesStampedRecordsAndLaterOnesPayForIt) {
 }
 
 // A flow waits for its records, even after the link has got its rate back.
+TEST_F(WireTimingTest, HigherClassPassesFramesThatWereReadAheadAndLaterOnesPayForIt) {
+  constexpr size_t kFrameSize = 1250;
+  const Duration frame_time = config_.host_ports[0].rate.GetTransferTime(kFrameSize);
+  const auto read_frame = [&](TrafficClass traffic_class) {
+    return (timing_.ScheduleHostInput(0, kFrameSize, now_, traffic_class) - now_) / frame_time;
+  };
+  for (int count = 1; count <= 5; ++count) EXPECT_EQ(read_frame(kBulkClass), count);
+  EXPECT_EQ(read_frame(kTrainingClass), 1);
+  EXPECT_EQ(read_frame(kTrainingClass), 2);
+  EXPECT_EQ(read_frame(kBulkClass), 8);
+}
+
 TEST_F(WireTimingTest, HeldRecordIsReleasedSoonAfterTheRateRises) {
   BeginBatch(1e3, period_);
   const TimePoint ready_time = now_ + 1000 * period_;
