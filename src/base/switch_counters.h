@@ -219,8 +219,8 @@ struct HostPortCounters {
 // One class of a host port. Bytes are those of IP packets. A crash can miscount one write.
 struct HostClassCounters {
   struct Direction {
-    void Record(size_t byte_count) {
-      packets.Add();
+    void Record(size_t byte_count, size_t packet_count = 1) {
+      packets.Add(packet_count);
       bytes.Add(byte_count);
     }
 
@@ -259,7 +259,7 @@ struct CommitLog {
 struct HostWriteSummary {
   struct Frame {
     uint16_t size;
-    uint16_t is_packet;
+    uint16_t packet_count;
   };
 
   // The commit that began the write, and the port's tx_frames plus in_doubt at that time.

@@ -59,13 +59,16 @@ PortStorage SwitchDriver::GetPortStorage(HostPortIndex port) {
 
 std::unique_ptr<HostPortIo> SwitchDriver::OpenPort(HostPortIndex port, bool is_start,
                                                    HostIoState inherited_state) {
-  return OpenHostPort(
-      config_, GetPortStorage(port),
-      [this, port](const FlowKey& flow, TrafficClass traffic_class) {
-        return (core_.GetReadableClasses(port) & GetClassBit(traffic_class)) != 0 &&
-               core_.CanReadFrameFor(port, flow.destination, traffic_class);
-      },
-      is_start, std::move(inherited_state));
+  return OpenHostPort(config_, GetPortStorage(port),
+                      [this, port](const FlowKey& flow, TrafficClass traffic_class) {
+                        return (core_.GetReadableClasses(port) & GetClassBit(traffic_class)) != 0 &&
+                               core_.CanReadFrameFor(port, flow.destination, traffic_class);
+                      },
+                      is_start, std::move(inherited_state),
+                      {[this, port](const FlowKey& flow, TrafficClass traffic_class) {
+                         return core_.GetMaxRunPacketCount(port, flow.destination, traffic_class);
+                       },
+                       [this] { return core_.ReserveRunSlot(); }});
 }
 
 void SwitchDriver::HoldDevice(HostAttachment& host, HostPortIndex port, bool is_inherited) {
@@ -237,8 +240,9 @@ size_t SwitchDriver::ReadFrames(HostPortIndex port) {
        footprint < kPortQuantum && (classes = core_.GetReadableClasses(port)) != 0;) {
     const std::optional<Bytes> frame = host_port.ReadFrame(classes);
     if (!frame) break;
-    CaptureBytes({.is_host_port = true, .port = port}, false, *frame);
-    core_.HandleFrame(port, *frame, host_port.input_time(), host_port.IsInputStale());
+    const size_t packet_count = host_port.input_packet_count();
+    if (control_.is_capturing()) CaptureFrame(port, /*is_outgoing=*/false, *frame, packet_count);
+    core_.HandleFrame(port, *frame, host_port.input_time(), host_port.IsInputStale(), packet_count);
     footprint += GetCacheFootprint(frame->size());
   }
   host_port.FinishReading();
@@ -273,9 +277,17 @@ size_t SwitchDriver::WriteFrames(HostPortIndex port, std::span<const iovec> fram
   if (!control_.is_capturing()) return frame_count;
   for (const iovec& frame : frames.first(frame_count)) {
     const Bytes bytes(static_cast<const uint8_t*>(frame.iov_base), frame.iov_len);
-    CaptureBytes({.is_host_port = true, .port = port}, true, bytes.subspan(kLengthPrefixSize));
+    CaptureFrame(port, /*is_outgoing=*/true, bytes.subspan(kLengthPrefixSize),
+                 GetPrefixedPacketCount(frame.iov_base));
   }
   return frame_count;
+}
+
+void SwitchDriver::CaptureFrame(HostPortIndex port, bool is_outgoing, Bytes frame,
+                                size_t packet_count) {
+  ForEachFrame(frame, packet_count, [&](Bytes bytes) {
+    CaptureBytes({.is_host_port = true, .port = port}, is_outgoing, bytes);
+  });
 }
 
 void SwitchDriver::CaptureBytes(CapturePoint point, bool is_outgoing, Bytes bytes) {

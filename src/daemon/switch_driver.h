@@ -85,6 +85,7 @@ class SwitchDriver final : private SwitchOutput {
   [[nodiscard]] bool IsCapturing() const override { return control_.is_capturing(); }
   void CaptureRecord(PortIndex port, bool is_outgoing, Bytes record) override;
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
+  void CaptureFrame(HostPortIndex port, bool is_outgoing, Bytes frame, size_t packet_count);
   void CaptureBytes(CapturePoint point, bool is_outgoing, Bytes bytes);
 
   const SwitchConfig& config_;

@@ -143,15 +143,23 @@ void EmulatedSwitch::SetClassPlan(ClassPlan plan) { parts_->core.SetClassPlan(st
 const ClassPlan& EmulatedSwitch::class_plan() const { return parts_->core.class_plan(); }
 
 void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time,
-                                 bool is_stale) {
+                                 bool is_stale, size_t packet_count) {
   parts_->core.GetHostPort(port).SetInputStale(is_stale);
-  const size_t size = std::max(frame.size(), kEthernetHeaderSize);
+  const size_t size =
+      std::max(frame.size(), kEthernetHeaderSize) + (packet_count - 1) * kEthernetHeaderSize;
   parts_->host_input_sizes[port] += size;
   const TimePoint ready_time = parts_->wires.timing().ScheduleHostInput(
       port, size, read_time, PeekClass(class_plan(), frame));
   parts_->wires.waits().RecordHostInput(port, ready_time);
-  parts_->core.HandleFrame(port, frame, ready_time);
+  parts_->core.HandleFrame(port, frame, ready_time, packet_count);
 }
+
+size_t EmulatedSwitch::GetMaxRunPacketCount(HostPortIndex port, Ipv4Address destination,
+                                            TrafficClass traffic_class) {
+  return parts_->core.GetHostPort(port).GetMaxRunPacketCount(destination, traffic_class);
+}
+
+bool EmulatedSwitch::ReserveRunSlot() { return parts_->core.GetHostPort(0).ReserveRunSlot(); }
 
 TimePoint EmulatedSwitch::FinishBatch() {
   Parts& parts = *parts_;

@@ -71,7 +71,13 @@ class EmulatedSwitch {
   // Takes one Ethernet frame, without its length. The port must be readable. `read_time` must not
   // precede the host's write. After a kill, the port's rx_frames shows whether it was taken.
   // `is_stale` tells that the frame's sender is no longer the port's host.
-  void HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time, bool is_stale = false);
+  void HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time, bool is_stale = false,
+                   size_t packet_count = 1);
+  // The packets that a new run of the flow may have; see HostPort::GetMaxRunPacketCount.
+  size_t GetMaxRunPacketCount(HostPortIndex port, Ipv4Address destination,
+                              TrafficClass traffic_class);
+  // HandleFrame takes a run, with its `packet_count`, only after this has returned true.
+  bool ReserveRunSlot();
   // See HostPort::LearnMacAddress.
   void LearnMacAddress(HostPortIndex port, Bytes frame);
 

@@ -70,7 +70,7 @@ void EmulatedWires::CountDataRecord(PortIndex port, const Packet& packet) {
   RackTraffic& traffic = state_.GetRackTraffic(port)[record.destination_rack()];
   PrefetchObject(traffic);
   observed_records_.emplace_back(&traffic, packet.output_size);
-  state_.GetWireCounters(port).tx_data_packets.Add();
+  state_.GetWireCounters(port).tx_data_packets.Add(record.packet_count());
   waits_.RecordSend(port, packet);
   if ((GetSamplingKey(record) & (config_.settings.wire_sample_interval - 1)) == 0) {
     SampleHeader(packet, record);
@@ -152,7 +152,8 @@ size_t EmulatedWires::WriteFrames(HostPortIndex port, std::span<const iovec> fra
   const size_t written_count = output_.WriteFrames(port, frames);
   size_t byte_count = 0;
   for (const iovec& frame : frames.first(written_count)) {
-    byte_count += frame.iov_len - kLengthPrefixSize;
+    byte_count += frame.iov_len - kLengthPrefixSize +
+                  (GetPrefixedPacketCount(frame.iov_base) - 1) * kEthernetHeaderSize;
   }
   timing_.RecordHostOutput(port, byte_count);
   scheduler_.RecordTransfer(byte_count);

@@ -47,6 +47,7 @@ struct Settings {
   // Bytes; auto is learned under `suvi`, and infinite under `hula` and `letflow`.
   std::optional<uint64_t> elephant_threshold;
   std::optional<uint32_t> elephant_flowlet_packets;
+  std::optional<uint32_t> max_run_packets;
   // Step size of each update of next hops' shares, in (0, 1].
   double share_gain = 0.25;
 

@@ -103,6 +103,7 @@ std::vector<SettingDefinition> BuildDefinitions() {
        AllowAuto(Codec<uint64_t>{ParseThreshold, FormatThreshold})},
       {"elephant_flowlet_packets", &Settings::elephant_flowlet_packets,
        AllowAuto(MakeIntegerCodec(1, 255))},
+      {"max_run_packets", &Settings::max_run_packets, AllowAuto(MakeIntegerCodec(1, 63))},
       {"share_gain", &Settings::share_gain, positive_fraction},
       {"host_mtu", &Settings::host_mtu, MakeIntegerCodec(576, kMaxHostMtu)},
       {"underlay_mtu", &Settings::underlay_mtu, AllowAuto(MakeIntegerCodec(576, 65535))},

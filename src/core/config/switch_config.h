@@ -101,6 +101,8 @@ struct SwitchConfig {
   Duration probe_round_trip{};
   // The number of links on the longest of the shortest paths between racks.
   int diameter = kMaxHopCount;
+  // The most packets of a run that this ToR makes. Every switch takes runs of any size.
+  uint32_t max_run_packet_count = 1;
   // A hash of the key file, from which all session keys are derived.
   FabricKey key{};
   // Keys the nonces of sessions. A real driver fills it from the kernel for each start, and never

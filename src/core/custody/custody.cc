@@ -9,6 +9,8 @@
 namespace suvi {
 namespace {
 
+constexpr size_t kRunSizeClass = GetSizeClass(kMaxRunSize);
+
 const CustodyHeader& GetHeader(const CustodyMemory& memory) {
   return *reinterpret_cast<const CustodyHeader*>(memory.bytes().data());
 }
@@ -152,16 +154,24 @@ void Custody::CheckHandover(const SwitchConfig& config, const InheritedState& st
   if (!reason.empty()) throw OperationError(reason);
 }
 
+bool Custody::ReserveRunSlot() {
+  if (slots_.HasFreeSlot(kRunSizeClass)) return true;
+  const bool has_chunk = slots_.AddChunk(kRunSizeClass);
+  transaction_.Commit();
+  return has_chunk;
+}
+
 Slot Custody::AllocatePacketSlot(size_t ip_size) {
   size_t size_class = GetSizeClass(ip_size);
   if (!slots_.HasFreeSlot(size_class) && !slots_.AddChunk(size_class)) {
-    size_class = full_size_class_;
+    size_class = size_class > full_size_class_ ? kRunSizeClass : full_size_class_;
   }
   const Slot slot = slots_.Allocate(size_class);
   if (slots_.HasFreeSlot(size_class)) {
     const Slot next_slot = slots_.GetNextSlot(size_class);
     PrefetchLine(slots_.GetRecord(next_slot));
-    PrefetchBytes(slots_.GetPacket(next_slot) - kStoredPacketOffset, kSlotBufferSizes[size_class]);
+    PrefetchBytes(slots_.GetPacket(next_slot) - kStoredPacketOffset,
+                  kSlotBufferSizes[std::min(size_class, full_size_class_)]);
   } else if (size_class == full_size_class_) {
     slots_.AddChunk(size_class);
   }

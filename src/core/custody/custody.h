@@ -35,6 +35,8 @@ class Custody {
 
   // Whether AllocatePacketSlot has a slot for any packet of up to host_mtu bytes.
   [[nodiscard]] bool HasPacketSlot() const { return slots_.HasFreeSlot(full_size_class_); }
+  // Whether it has one for any run. It may commit, so no transaction may be open.
+  bool ReserveRunSlot();
   // Is a part of the open transaction.
   Slot AllocatePacketSlot(size_t ip_size);
   // As for SlotPool. It also restores HasPacketSlot after a failure to grow.

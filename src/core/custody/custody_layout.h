@@ -29,13 +29,14 @@ class CustodyError : public std::runtime_error {
 using RawRecord = std::array<uint64_t, 4>;
 
 // Slots of class 0 have no buffer, and hold a DeliveryRecord. The others hold a PacketRecord.
-inline constexpr std::array<uint32_t, 7> kSlotBufferSizes = {0, 192, 512, 1600, 2304, 4640, 9312};
+inline constexpr std::array<uint32_t, 9> kSlotBufferSizes = {0,    192,  512,   1600, 2304,
+                                                             4640, 9312, 16320, 31616};
 inline constexpr size_t kSizeClassCount = kSlotBufferSizes.size();
 inline constexpr size_t kDeliverySizeClass = 0;
 // Where a buffer holds its IP packet. The bytes around that are scratch space.
 inline constexpr size_t kStoredPacketOffset = 58;
-static_assert(kStoredPacketOffset >= kMaxDataHeaderSize);
-static_assert(kStoredPacketOffset + kMaxHostMtu + kMaxVisitedSize <= kSlotBufferSizes.back());
+static_assert(kStoredPacketOffset + kMaxRunSize >= kMaxRunRecordSize);
+static_assert(kStoredPacketOffset + kMaxRunSize + kMaxVisitedSize <= kSlotBufferSizes.back());
 
 inline constexpr auto kSlotsPerChunk = [] {
   std::array<uint32_t, kSizeClassCount> counts{};
@@ -112,7 +113,8 @@ struct PacketRecord {
   TrafficClass traffic_class = 0;
   uint8_t is_fragment : 1 = 0;
   // It keeps its destination if its prefix moves; see transport/ingress_recall.cc.
-  uint8_t is_pinned : 7 = 0;
+  uint8_t is_pinned : 1 = 0;
+  uint8_t packet_count : 6 = 0;
 };
 
 struct EgressChannelKey {
@@ -152,16 +154,14 @@ struct FrameEntry {
   // The channel's, before the write. Zero if the frame resolves no sequence.
   uint64_t cumulative;
   // The packet's sequence minus `cumulative`.
-  uint32_t distance : 30;
+  uint32_t distance : 24;
+  // Zero for a gateway frame.
+  uint32_t packet_count : 6;
   uint32_t traffic_class : 2;
   RackId source_rack;
-  // With the length prefix.
-  uint16_t size : 15;
-  // Zero for a gateway frame.
-  uint16_t is_packet : 1;
+  // On a stream: with the length prefix and the Ethernet header of each packet.
+  uint16_t size;
 };
-
-static_assert(kSlotBufferSizes.back() < 1 << 15, "FrameEntry::size must hold every frame");
 
 // The former contents of what the open transaction has changed.
 struct UndoLog {

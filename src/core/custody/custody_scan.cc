@@ -37,8 +37,11 @@ uint64_t ScanSlots(const uint8_t* base, uint32_t size_class, CustodyContents& co
         continue;
       }
       contents.packet_slots.push_back(slot);
-      contents.max_packet_size = std::max<size_t>(contents.max_packet_size,
-                                                  LoadRecord<PacketRecord>(base + offset).ip_size);
+      const auto record = LoadRecord<PacketRecord>(base + offset);
+      const uint8_t* packet = base + chunk_index * kChunkSize + GetPacketOffset(size_class, index);
+      contents.max_packet_size =
+          std::max(contents.max_packet_size,
+                   GetLargestPacketSize(packet, record.ip_size, record.packet_count));
     }
   }
   return digest;

@@ -6,8 +6,8 @@ namespace suvi {
 
 // A slot's index counts through the chunks of its size class, from the bottom of their stack.
 struct Slot {
-  uint32_t size_class : 3 = 0;
-  uint32_t index : 29 = 0;
+  uint32_t size_class : 4 = 0;
+  uint32_t index : 28 = 0;
 };
 
 // What custody memory holds.

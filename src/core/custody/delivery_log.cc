@@ -140,7 +140,7 @@ void DeliveryLog::StoreWriteSummary(HostPortIndex port, std::span<const FrameEnt
   summary.port = port;
   summary.frame_count = frames.size();
   std::ranges::transform(frames, summary.frames.begin(), [](const FrameEntry& frame) {
-    return HostWriteSummary::Frame{frame.size, frame.is_packet};
+    return HostWriteSummary::Frame{frame.size, static_cast<uint16_t>(frame.packet_count)};
   });
 }
 
@@ -170,19 +170,26 @@ void DeliveryLog::FinishWrite(HostPortIndex port, std::span<const FrameEntry> fr
     Resolve(GetChannelKey(port, frame), frame.cumulative, frame.cumulative + frame.distance);
   }
   const auto count_packets = [](std::span<const FrameEntry> entries) {
-    return std::ranges::count_if(entries, [](const FrameEntry& entry) { return entry.is_packet; });
+    size_t count = 0;
+    for (const FrameEntry& entry : entries) count += entry.packet_count;
+    return count;
   };
   const std::span<const FrameEntry> written = frames.first(frames.size() - in_doubt_count);
-  size_t written_size = 0;
-  for (const FrameEntry& frame : written) written_size += frame.size - kLengthPrefixSize;
+  size_t frame_count = 0;
+  size_t stream_size = 0;
+  for (const FrameEntry& frame : written) {
+    frame_count += std::max<size_t>(frame.packet_count, 1);
+    stream_size += frame.size;
+  }
   const size_t packet_count = count_packets(written);
   transaction_.Count(counters_.delivered, packet_count);
   transaction_.Count(counters_.host_ports[port].delivered, packet_count);
   if (in_doubt_count > 0) {
     transaction_.Count(counters_.in_doubt, count_packets(frames.last(in_doubt_count)));
   }
-  transaction_.Count(counters_.host_ports[port].tx_frames, written.size());
-  transaction_.Count(counters_.host_ports[port].tx_bytes, written_size);
+  transaction_.Count(counters_.host_ports[port].tx_frames, frame_count);
+  transaction_.Count(counters_.host_ports[port].tx_bytes,
+                     stream_size - frame_count * kLengthPrefixSize);
   transaction_.Erase(&custody_.header().write);
   transaction_.Commit();
 }
@@ -199,8 +206,8 @@ void DeliveryLog::FinishInterruptedWrite(const WriteProgress& progress) {
              summary.counted_frame_count == GetCountedFrameCount(summary.port)) {
     // The sequences are lost with the memory, and only the counters remain to be updated.
     std::vector<FrameEntry> frames;
-    for (const auto [size, is_packet] : std::span(summary.frames).first(summary.frame_count)) {
-      frames.push_back({.size = size, .is_packet = is_packet});
+    for (const auto [size, packet_count] : std::span(summary.frames).first(summary.frame_count)) {
+      frames.push_back({.packet_count = packet_count, .size = size});
     }
     ApplyProgress(summary.port, frames, progress);
   }

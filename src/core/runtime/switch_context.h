@@ -38,7 +38,7 @@ struct SwitchContext {
   }
 
   void Discard(Packet* packet, DiscardReason reason) {
-    counters.discarded[reason].Add();
+    counters.discarded[reason].Add(packet->packet_count);
     pool.Release(packet);
   }
 

@@ -6,7 +6,7 @@ namespace suvi {
 HostConnectionState HostPort::GetConnectionState() const {
   HostConnectionState state{.is_connected = is_connected_};
   const auto record_size = [&](const Packet& packet) {
-    state.max_packet_size = std::max(state.max_packet_size, packet.ip_size);
+    state.max_packet_size = std::max<size_t>(state.max_packet_size, packet.largest_packet_size());
   };
   staged_.ForEach(record_size);
   unstaged_.ForEach(record_size);

@@ -19,6 +19,7 @@ constexpr int kErrorBurstCount = 16;
 // For new sessions, their routes, and a request, none of which has a full packet's size.
 constexpr int kPeriodsToResume = 30;
 constexpr int kRoundTripsToResume = 4;
+constexpr size_t kMinRunsPerWindow = 2;
 
 bool IsMulticast(Bytes mac) { return (mac[0] & 1) != 0; }
 
@@ -123,9 +124,19 @@ ClassSet HostPort::GetAcceptedClasses() const {
   return classes;
 }
 
-void HostPort::HandleFrame(Bytes frame) {
-  transaction_.Count(context_.counters.host_ports[index_].rx_frames);
-  transaction_.Count(context_.counters.host_ports[index_].rx_bytes, frame.size());
+size_t HostPort::GetMaxRunPacketCount(Ipv4Address destination, TrafficClass traffic_class) {
+  const size_t max_count = context_.config.max_run_packet_count;
+  const std::optional<HostLocation> host = context_.config.addresses.FindOwner(destination);
+  if (max_count == 1 || !host || !ReserveRunSlot()) return 1;
+  const double size = ingress_.GetWindowSize({*host, traffic_class}) / kMinRunsPerWindow;
+  return static_cast<size_t>(std::clamp<double>(size / context_.limits.host_mtu, 1, max_count));
+}
+
+void HostPort::HandleFrame(Bytes frame, size_t packet_count) {
+  input_packet_count_ = packet_count;
+  transaction_.Count(context_.counters.host_ports[index_].rx_frames, packet_count);
+  transaction_.Count(context_.counters.host_ports[index_].rx_bytes,
+                     frame.size() + (packet_count - 1) * kEthernetHeaderSize);
   DispatchFrame(frame);
   transaction_.Commit();
 }
@@ -253,17 +264,19 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
     return HandleEchoReply(packet.destination(), TimePoint(Duration(*token)));
   }
 
-  transaction_.Count(counters.accepted);
-  transaction_.Count(counters.host_ports[index_].accepted);
-  transaction_.Count(counters.accepted_bytes, packet.bytes().size());
+  const size_t packet_count = input_packet_count_;
+  const size_t size = GetTotalPacketSize(packet, packet_count);
+  transaction_.Count(counters.accepted, packet_count);
+  transaction_.Count(counters.host_ports[index_].accepted, packet_count);
+  transaction_.Count(counters.accepted_bytes, size);
   const auto drop_packet = [&](LossReason reason, IcmpError error) {
-    transaction_.Count(counters.dropped[reason]);
-    transaction_.Count(counters.host_ports[index_].given_up);
+    transaction_.Count(counters.dropped[reason], packet_count);
+    transaction_.Count(counters.host_ports[index_].given_up, packet_count);
     SendIcmpError(error, packet, source_mac);
   };
   const std::optional<HostLocation> destination = addresses.FindOwner(packet.destination());
   if (!destination) return drop_packet(LossReason::kNoSuchHost, IcmpError::kHostUnreachable);
-  if (packet.bytes().size() > context_.limits.host_mtu) {
+  if (GetLargestPacketSize(packet.bytes().data(), size, packet_count) > context_.limits.host_mtu) {
     return drop_packet(LossReason::kTooBig, IcmpError::kFragmentationNeeded);
   }
   if (packet.ttl() < 2) return drop_packet(LossReason::kHostTtl, IcmpError::kTimeExceeded);
@@ -271,8 +284,8 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   const FlowKey flow = GetFlowKey(packet);
   const TrafficClass traffic_class = context_.classes.Classify(packet.dscp(), flow);
   last_class_ = traffic_class;
-  counters.host_classes[index_][traffic_class].sent.Record(packet.bytes().size());
-  ingress_.AcceptPacket(index_, packet, HashFlow(flow), *destination, traffic_class);
+  counters.host_classes[index_][traffic_class].sent.Record(size, packet_count);
+  ingress_.AcceptPacket(index_, packet, HashFlow(flow), *destination, traffic_class, packet_count);
 }
 
 void HostPort::SendIcmpError(IcmpError error, Ipv4Packet cause, Bytes destination_mac) {
@@ -336,7 +349,8 @@ void HostPort::Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type)
   const size_t frame_size = kEthernetHeaderSize + packet->ip_size;
   packet->SetOutputWithHeader(kLengthPrefixSize + kEthernetHeaderSize);
   ByteWriter writer(packet->output().data());
-  writer.Write<uint32_t>(frame_size);
+  // See GetPrefixedPacketCount.
+  writer.Write<uint32_t>((packet->packet_count - 1) << 24 | frame_size);
   writer.WriteBytes(destination_mac);
   writer.WriteBytes(gateway_.mac());
   writer.Write<uint16_t>(ether_type);
@@ -344,8 +358,9 @@ void HostPort::Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type)
     // Without a send budget, this bounds the burst that follows a pause of the switch.
     packet->ready_time = std::max(packet->ready_time, context_.now - context_.limits.probe_period);
   }
-  packet->ready_time =
-      host_links_.ScheduleFrame(index_, frame_size, std::max(packet->ready_time, available_time_));
+  packet->ready_time = host_links_.ScheduleFrame(
+      index_, packet->ip_size + packet->packet_count * kEthernetHeaderSize,
+      std::max(packet->ready_time, available_time_));
   staged_.PushBack(packet);
   staged_byte_count_ += frame_size;
 }

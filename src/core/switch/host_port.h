@@ -42,7 +42,11 @@ class HostPort {
   // Stale input is that of a host that has left. It is forwarded, but its MAC address is ignored.
   void SetInputStale(bool is_stale) { is_input_stale_ = is_stale; }
   // One commit counts the frame in rx_frames and rx_bytes, and accepts or refuses it.
-  void HandleFrame(Bytes frame);
+  // With a `packet_count` above 1, its packet is a valid run, and ReserveRunSlot has returned true.
+  void HandleFrame(Bytes frame, size_t packet_count = 1);
+  bool ReserveRunSlot() { return context_.custody->ReserveRunSlot(); }
+  // A run is a small part of its channel's window, so a slow or lossy path gets single packets.
+  size_t GetMaxRunPacketCount(Ipv4Address destination, TrafficClass traffic_class);
   // For a frame of the connected host that HandleFrame cannot take yet.
   void LearnMacAddress(Bytes frame);
   // Answers a packet of this host with an ICMP error, within a rate limit.
@@ -68,8 +72,8 @@ class HostPort {
   }
   void DispatchFrame(Bytes frame);
   void Refuse(RefusalReason reason) {
-    transaction_.Count(context_.counters.refused[reason]);
-    transaction_.Count(context_.counters.host_ports[index_].refused);
+    transaction_.Count(context_.counters.refused[reason], input_packet_count_);
+    transaction_.Count(context_.counters.host_ports[index_].refused, input_packet_count_);
   }
   void HandleArp(Bytes arp);
   void HandleDhcpPacket(Ipv4Packet packet);
@@ -112,6 +116,8 @@ class HostPort {
   bool is_connected_ = false;
   bool is_coalescing_ = false;
   bool is_input_stale_ = false;
+  // Of the frame that HandleFrame has.
+  uint8_t input_packet_count_ = 1;
   // The host could take no frame at the last Transmit, and when it last became able to.
   bool was_host_unavailable_ = false;
   TimePoint available_time_;

@@ -25,7 +25,7 @@ class SwitchCore : private LinkListener {
   void HandleDeferredRecords(PacketQueue packets);
   // Only for a ToR. The frame has crossed its host link at `ready_time`, which may be in the
   // future.
-  void HandleFrame(HostPortIndex port, Bytes frame, TimePoint ready_time);
+  void HandleFrame(HostPortIndex port, Bytes frame, TimePoint ready_time, size_t packet_count = 1);
   // Optional: frees the buffers of what has arrived for the hosts, while they are in the cache.
   void DeliverFrames() {
     if (edge_) edge_->DeliverFrames();

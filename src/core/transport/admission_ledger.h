@@ -128,7 +128,7 @@ class AdmissionLedger {
 
   // A new packet is charged to its port at once, and to its account when it joins its channel.
   void ChargePort(Packet& packet) {
-    packet.charge = std::max<size_t>(packet.ip_size, limits_.min_charge);
+    packet.charge = std::max<size_t>(packet.ip_size, limits_.min_charge * packet.packet_count);
     packet.scan_index = scan_index_;
     AddToPort(packet, 1);
   }
@@ -279,7 +279,7 @@ class AdmissionLedger {
     const size_t memory_size = count * PacketPool::GetSlotSize(packet.slot);
     const Duration recovery_time = count * EstimateRecoveryTime(packet);
     buffer.size += count * packet.charge;
-    buffer.packet_count += count;
+    buffer.packet_count += count * packet.packet_count;
     buffer.memory_size += memory_size;
     port.memory_size += memory_size;
     buffer.recovery_time += recovery_time;
@@ -324,7 +324,7 @@ class AdmissionLedger {
     if (packet.scan_index == scan_index_) account.unscanned_size -= packet.charge;
     UpdateCongestion(port, buffer, account);
     AddToPort(packet, -1);
-    ++buffer.service_count;
+    buffer.service_count += packet.packet_count;
     if (account.held_size == 0) {
       if (!account.is_congested)
         buffer.unaffected_flow_end_time = context_.now + kUnaffectedFlowTimeout;

@@ -60,7 +60,8 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
     ReportUnknownPort(record.source_rack(), header);
     return true;
   }
-  const size_t ip_size = data->ip_packet.size();
+  const size_t ip_size =
+      GetLargestPacketSize(data->ip_packet.data(), data->ip_packet.size(), header.packet_count);
   if (ip_size != 0 && (ip_size < kMinIpv4HeaderSize || ip_size > context_.limits.host_mtu)) {
     return false;
   }
@@ -68,18 +69,19 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
   if (!CheckIncarnations(key, header)) return true;
 
   ActiveChannel& active = Activate(key);
-  if (active.arrival_count++ == 0 ||
+  if (active.arrival_count == 0 ||
       GetTimeBetween(active.newest_timestamp, header.timestamp) < kChannelTimestampRange / 2) {
     active.newest_timestamp = header.timestamp;
   }
-  active.queue_delay_sum += header.queue_delay;
+  active.arrival_count += header.packet_count;
+  active.queue_delay_sum += header.queue_delay * header.packet_count;
   active.has_overload_mark |= header.has_overload_mark || context_.overload.is_overloaded();
   MeasureLag(active, header);
   active.arrival_time = context_.now;
   active.has_new_arrivals = true;
   if (header.is_backlog != (active.channel->is_backlog != 0))
     UpdateBacklog(active, header.is_backlog);
-  RecordChange(active);
+  RecordChange(active, header.packet_count);
   if (header.base > active.window.cumulative()) {
     if (active.channel->is_sealed) UnsealChannel(active, header.base);
     active.release_time = context_.now;
@@ -242,9 +244,10 @@ bool Egress::ReserveLogSpace() {
 void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage) {
   const DataHeader& header = data.header;
   auto& discarded = context_.counters.discarded;
-  if (active.window.IsDuplicate(header.sequence)) return discarded[DiscardReason::kDuplicate].Add();
+  if (active.window.IsDuplicate(header.sequence))
+    return discarded[DiscardReason::kDuplicate].Add(header.packet_count);
   if (!ports_[header.host_port].is_connected || active.channel->is_sealed)
-    return discarded[DiscardReason::kHostDisconnected].Add();
+    return discarded[DiscardReason::kHostDisconnected].Add(header.packet_count);
   const bool is_ready =
       active.window.IsReady(header.sequence, header.predecessor, header.is_fragment) ||
       context_.config.settings.unsafe_disable_ordering;
@@ -252,7 +255,7 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* s
   const bool is_buffer_full = GetBuffer(active.key).packet_count >= context_.limits.egress_buffer &&
                               !(is_ready && active.channel->queued_count == 0);
   if (is_buffer_full || (header.sequence != active.window.cumulative() && !ReserveLogSpace())) {
-    return discarded[DiscardReason::kEgressFull].Add();
+    return discarded[DiscardReason::kEgressFull].Add(header.packet_count);
   }
 
   Packet* packet = storage != nullptr ? storage->ShareIpPacket(data.ip_packet)
@@ -261,12 +264,13 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* s
   packet->predecessor = header.predecessor;
   packet->flow_hash = header.flow_hash;
   packet->is_fragment = header.is_fragment;
+  packet->packet_count = header.packet_count;
   if (packet->ip_size > 0) packet->sender = FindSender(context_.config.addresses, data.ip_packet);
   packet->source_rack = active.key.source_rack;
   packet->traffic_class = active.key.traffic_class;
   packet->owner = header.ingress_incarnation;
   packet->queue_time = context_.now;
-  AddPacketCount(active.key, 1);
+  AddPacketCount(active.key, packet->packet_count);
   if (is_ready) {
     active.window.MarkReleased(header.sequence);
     Enqueue(active, packet);
@@ -314,15 +318,17 @@ void Egress::UpdateBacklog(ActiveChannel& active, bool is_backlog) {
 }
 
 void Egress::DiscardHeld(EgressChannelKey key, PacketQueue packets) {
-  AddPacketCount(key, -std::ssize(packets));
-  packets.Drain([&](Packet* packet) { context_.Discard(packet, DiscardReason::kAbandoned); });
+  packets.Drain([&](Packet* packet) {
+    AddPacketCount(key, -packet->packet_count);
+    context_.Discard(packet, DiscardReason::kAbandoned);
+  });
 }
 
 void Egress::ReleasePackets() {
   active_.ForEach([&](ActiveChannel& active) {
     if (!std::exchange(active.has_new_arrivals, false)) return;
     active.window.TakeReadyPackets().Drain([&](Packet* packet) {
-      context_.counters.resequenced.Add();
+      context_.counters.resequenced.Add(packet->packet_count);
       context_.counters.resequencing_wait.Record(context_.now - packet->queue_time);
       context_.waits.ReportEgressWait(WaitKind::kResequencing, *packet, active.key.port,
                                       context_.now);
@@ -366,7 +372,7 @@ bool Egress::DiscardIfAbandoned(HostPortIndex port, Packet* packet) {
                                   : GetReplacedCumulative(key, packet->owner);
   if (packet->sequence >= cumulative) return false;
   --channel.queued_count;
-  AddPacketCount(key, -1);
+  AddPacketCount(key, -packet->packet_count);
   context_.Discard(packet, DiscardReason::kAbandoned);
   return true;
 }
@@ -374,7 +380,8 @@ bool Egress::DiscardIfAbandoned(HostPortIndex port, Packet* packet) {
 FrameEntry Egress::DescribeFrame(HostPortIndex port, const Packet& packet) {
   FrameEntry frame{.size = packet.output_size};
   if (packet.owner == 0) return frame;
-  frame.is_packet = 1;
+  frame.packet_count = packet.packet_count;
+  frame.size += (packet.packet_count - 1) * (kLengthPrefixSize + kEthernetHeaderSize);
   const Channel& channel = GetChannel(GetKey(port, packet));
   if (packet.owner != channel.owner) return frame;
   frame.source_rack = packet.source_rack;
@@ -397,20 +404,22 @@ void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
   Channel& channel = GetChannel(key);
   if (channel.active != nullptr && packet->owner == channel.owner) {
     channel.active->window.MarkResolved(packet->sequence);
-    RecordChange(*channel.active);
+    RecordChange(*channel.active, packet->packet_count);
   } else if (packet->owner != 0) {
     ResolveInSavedWindow(channel, *packet);
   }
   --channel.queued_count;
-  AddPacketCount(key, -1);
+  AddPacketCount(key, -packet->packet_count);
   ++ports_[port].progress_count;
   ++ports_[port].write_count;
-  context_.counters.host_classes[port][key.traffic_class].received.Record(packet->ip_size);
+  context_.counters.host_classes[port][key.traffic_class].received.Record(packet->ip_size,
+                                                                          packet->packet_count);
   context_.pool.Release(packet);
 }
 
-void Egress::RecordChange(ActiveChannel& active) {
-  const bool is_due = ++active.change_count >= kChangesPerAck;
+void Egress::RecordChange(ActiveChannel& active, size_t packet_count) {
+  active.change_count += packet_count;
+  const bool is_due = active.change_count >= kChangesPerAck;
   active.ack_time =
       std::min(active.ack_time, context_.now + (is_due ? Duration() : context_.limits.ack_delay));
 }

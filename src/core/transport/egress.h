@@ -195,7 +195,7 @@ class Egress {
   void PushPacket(EgressChannelKey key, const Channel& channel, Packet* packet);
   void UpdateBacklog(ActiveChannel& active, bool is_backlog);
   void DiscardHeld(EgressChannelKey key, PacketQueue packets);
-  void RecordChange(ActiveChannel& active);
+  void RecordChange(ActiveChannel& active, size_t packet_count = 1);
   uint32_t GetGrant(EgressChannelKey key);
   void SendReport(ActiveChannel& active);
   void SendAck(RackId destination, const Ack& ack);

@@ -1,5 +1,7 @@
 #include "core/transport/ingress.h"
 
+#include <cmath>
+
 namespace suvi {
 namespace {
 
@@ -30,14 +32,22 @@ bool Ingress::HasCapacity(HostPortIndex source_port, ChannelKey key) {
                                                   channel->accounts()[source_port]);
 }
 
+double Ingress::GetWindowSize(ChannelKey key) {
+  const auto& [identity, channel] = GetDestination(key);
+  if (channel != nullptr) return channel->window_size();
+  return context_.now < identity.window.expiry_time ? identity.window.size : HUGE_VAL;
+}
+
 void Ingress::AcceptPacket(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
-                           HostLocation destination, TrafficClass traffic_class) {
-  const size_t size = ip_packet.bytes().size();
+                           HostLocation destination, TrafficClass traffic_class,
+                           size_t packet_count) {
+  const size_t size = GetTotalPacketSize(ip_packet, packet_count);
   Packet* packet = context_.pool.AttachSlot(context_.custody->AllocatePacketSlot(size), size);
   std::memcpy(packet->ip_packet(), ip_packet.bytes().data(), size);
   DecrementTtl(packet->ip_packet());
   packet->flow_hash = flow_hash;
   packet->is_fragment = ip_packet.is_fragment();
+  packet->packet_count = packet_count;
   packet->source_port = source_port;
   packet->destination = destination;
   packet->traffic_class = traffic_class;

@@ -35,8 +35,12 @@ class Ingress {
   [[nodiscard]] TimePoint deadline() const { return deadline_; }
 
   // Copies the packet into custody, and commits. The port's buffer and the memory must have room.
+  // With a `packet_count` above 1, it is a run, which its zeros follow.
   void AcceptPacket(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
-                    HostLocation destination, TrafficClass traffic_class = kDefaultClass);
+                    HostLocation destination, TrafficClass traffic_class = kDefaultClass,
+                    size_t packet_count = 1);
+  // In bytes. It is infinite for an idle channel that has met no congestion.
+  [[nodiscard]] double GetWindowSize(ChannelKey key);
   void HandleAck(RackId source_rack, const Ack& ack);
   // Ends custody of the packets that HandleAck has found delivered. Poll also calls it.
   void CommitConfirmations() { ledger_.CommitConfirmations(); }

@@ -98,8 +98,8 @@ void IngressChannel::HandleBlockedSend() {
 // account may use the channel's whole share of the egress buffer.
 bool IngressChannel::HasGrant() const {
   const SwitchLimits& limits = context_.limits;
-  return sent_.size() < grant_ ||
-         (sent_.size() < static_cast<size_t>(reported_grant_ * limits.max_grant_scale) &&
+  return sent_count_ < grant_ ||
+         (sent_count_ < static_cast<size_t>(reported_grant_ * limits.max_grant_scale) &&
           std::ranges::any_of(accounts_, [&](const Account& account) {
             return account.queued_count > 0 &&
                    account.size <= SenderQueue::kBurstQuanta * limits.host_mtu;
@@ -195,6 +195,7 @@ void IngressChannel::AddSentPacket(Packet* packet, uint64_t sequence) {
   has_tail_[bucket] = true;
   if (packet->is_fragment) last_fragment_ = packet->sequence;
   sent_.PushBack(packet);
+  sent_count_ += packet->packet_count;
   unreceived_.PushBack(packet);
 }
 
@@ -232,7 +233,7 @@ void IngressChannel::Transmit(Packet& packet) {
   packet.state_time = last_send_time_ = context_.now;
   path_.window.RecordSent(context_.now);
   // The egress ToR has accepted no copy and never will, so a placeholder takes the sequence.
-  if (packet.ip_size > egress_mtu_) CommitPlaceholder(*context_.custody, packet);
+  if (packet.largest_packet_size() > egress_mtu_) CommitPlaceholder(*context_.custody, packet);
   turn_size_ += packet.ip_size;
   loss_timer_.RestartProbeTimer();
   is_request_deferred_ = false;
@@ -245,11 +246,13 @@ void IngressChannel::Transmit(Packet& packet) {
   header.sequence = packet.sequence;
   header.predecessor = packet.predecessor;
   header.is_fragment = packet.is_fragment;
+  if (packet.ip_size > 0) header.packet_count = packet.packet_count;
   packet.SetOutputWithHeader(PrependDataHeader(destination_.rack, header, packet.ip_packet()));
   if (packet.is_retransmitted) {
-    context_.counters.retransmitted.Add();
+    context_.counters.retransmitted.Add(packet.packet_count);
     context_.counters.retransmitted_bytes.Add(packet.ip_size);
-    if (is_remote()) context_.counters.links[packet.hop.port].tx_retransmitted_packets.Add();
+    if (is_remote())
+      context_.counters.links[packet.hop.port].tx_retransmitted_packets.Add(packet.packet_count);
   }
   ++packet.reference_count;
   router_.SendData(&packet, path_.delay.GetTiming(), packet.is_retransmitted);

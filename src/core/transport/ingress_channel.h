@@ -73,7 +73,7 @@ class IngressChannel {
   // By source port.
   [[nodiscard]] std::span<const Account> accounts() const { return accounts_; }
   [[nodiscard]] size_t queued_count() const { return queue_.size() + waiting_count_; }
-  [[nodiscard]] size_t sent_count() const { return sent_.size(); }
+  [[nodiscard]] size_t sent_count() const { return sent_count_; }
   [[nodiscard]] double window_size() const { return window_.size(); }
   [[nodiscard]] bool is_stalled() const { return give_up_timer_.state() != State::kFlowing; }
   [[nodiscard]] bool has_unused_answer() const { return has_unused_answer_; }
@@ -271,6 +271,8 @@ class IngressChannel {
   // Both in sequence order. The second leaves out what the egress ToR has received, so that a long
   // wait there does not make every acknowledgment walk the whole window.
   SentQueue sent_;
+  // Their packets, with all those of a run.
+  uint32_t sent_count_ = 0;
   IntrusiveQueue<Packet, &Packet::next_unreceived> unreceived_;
   uint64_t last_fragment_ = 0;
   std::bitset<kFlowBucketCount> has_tail_;

@@ -151,7 +151,9 @@ bool IngressChannel::ReleaseResolvedPackets(const Ack& ack, uint64_t end) {
   Packet* previous = nullptr;
   for (Packet* packet = sent_.front(); packet != nullptr && packet->sequence < end;) {
     Packet* next = packet->next_sent;
-    if (cursor.GetState(packet->sequence) != CopyState::kResolved) {
+    const bool is_resolved = cursor.GetState(packet->sequence) == CopyState::kResolved;
+    if (is_resolved) sent_count_ -= packet->packet_count;
+    if (!is_resolved) {
       previous = packet;
     } else if (packet->ip_size > 0) {
       Deactivate(*packet);
@@ -330,6 +332,7 @@ void IngressChannel::RecordOutage(RouteStatus route) {
 
 void IngressChannel::GiveUpSentPackets(LossReason reason) {
   unreceived_ = {};
+  sent_count_ = 0;
   sent_.Drain([&](Packet* packet) {
     SetSendState(*packet, SendState::kLost);
     Release(packet, context_.counters.unconfirmed[reason]);

@@ -50,6 +50,7 @@ std::vector<Packet*> IngressChannel::TakeSealedPackets(const Ack& ack) {
   if (!is_final) return {};
   std::vector<Packet*> packets;
   unreceived_ = {};
+  sent_count_ = 0;
   sent_.Drain([&](Packet* packet) {
     SetSendState(*packet, SendState::kLost);
     packet->is_retransmitted = false;

@@ -76,6 +76,7 @@ void Ingress::RestorePacket(const PacketRecord& record, Slot slot) {
   Packet* packet = context_.pool.AttachSlot(slot, record.ip_size);
   packet->flow_hash = record.flow_hash;
   packet->is_fragment = record.is_fragment;
+  packet->packet_count = record.packet_count;
   packet->traffic_class = record.traffic_class;
   // The last port's buffer takes the packets of a removed port.
   packet->source_port = std::min<size_t>(record.source_port, context_.config.host_ports.size() - 1);

@@ -20,7 +20,8 @@ inline void CommitAcceptance(Custody& custody, const Packet& packet) {
                                  .destination_port = packet.destination.port,
                                  .source_port = packet.source_port,
                                  .traffic_class = packet.traffic_class,
-                                 .is_fragment = packet.is_fragment});
+                                 .is_fragment = packet.is_fragment,
+                                 .packet_count = packet.packet_count});
   transaction.Commit();
 }
 
@@ -69,10 +70,11 @@ inline void CommitPlaceholder(Custody& custody, Packet& packet) {
 // Ends custody of the packet in `slot`, and adds it to `losses`, which is one of `counters`.
 inline void CommitLoss(Custody& custody, Slot slot, SwitchCounters& counters, Counter& losses) {
   uint8_t* address = custody.slots().GetRecord(slot);
-  const HostPortIndex port = LoadRecord<PacketRecord>(address).source_port;
+  const auto record = LoadRecord<PacketRecord>(address);
   custody.transaction().Erase(address);
-  custody.transaction().Count(losses);
-  custody.transaction().Count(counters.host_ports[port].given_up);
+  custody.transaction().Count(losses, record.packet_count);
+  custody.transaction().Count(counters.host_ports[record.source_port].given_up,
+                              record.packet_count);
   custody.transaction().Commit();
 }
 
@@ -86,17 +88,19 @@ inline size_t CommitConfirmations(Custody& custody, const SentQueue& packets,
   const Packet* packet = packets.front();
   const HostPortIndex port = get_port(packet);
   size_t count = 0;
+  size_t packet_count = 0;
   for (; count < max_count && get_port(packet) == port; ++count, packet = packet->next_sent) {
+    packet_count += packet->packet_count;
     custody.transaction().Erase(custody.slots().GetRecord(packet->slot));
   }
-  custody.transaction().Count(counters.confirmed, count);
-  custody.transaction().Count(counters.host_ports[port].confirmed, count);
+  custody.transaction().Count(counters.confirmed, packet_count);
+  custody.transaction().Count(counters.host_ports[port].confirmed, packet_count);
   custody.transaction().Commit();
   // After the commit, so that no crash makes a packet count twice.
   packet = packets.front();
   for (size_t index = 0; index < count; ++index, packet = packet->next_sent) {
     counters.bucket_confirmations[GetFlowBucket(packet->ip_packet())].Add(
-        GetPacketWeight(packet->ip_packet()));
+        GetPacketWeight(packet->ip_packet()) * packet->packet_count);
   }
   return count;
 }

@@ -17,22 +17,24 @@ size_t GetVarintSize(uint64_t value) { return (std::bit_width(value | 1) + 6) / 
 
 size_t PrependDataHeader(RackId destination, const DataHeader& header, uint8_t* ip_packet) {
   const bool is_takeover = header.replaced_owner != 0;
+  const bool is_run = header.packet_count > 1;
   const uint64_t base_distance = header.sequence - header.base;
   const uint64_t predecessor_distance =
       header.predecessor < header.base ? 0 : header.sequence - header.predecessor;
   const size_t size = kFixedHeaderSize + GetVarintSize(header.sequence) +
                       GetVarintSize(base_distance) + GetVarintSize(predecessor_distance) +
-                      (is_takeover ? sizeof(Incarnation) : 0);
+                      (is_takeover ? sizeof(Incarnation) : 0) + (is_run ? 1 : 0);
   ByteWriter writer(ip_packet - size);
   WriteRoutedHeader(
       writer,
       static_cast<uint8_t>(header.is_ack_request ? RecordType::kAckRequest : RecordType::kData) |
           (header.is_fragment || header.is_recall ? kFragmentFlag : 0) |
-          (is_takeover ? kTakeoverFlag : 0),
+          (is_takeover ? kTakeoverFlag : 0) | (is_run ? kRunFlag : 0),
       destination, header.traffic_class | (header.is_backlog ? kBacklogFlag : 0));
   writer.Write<uint32_t>(header.flow_hash);
   writer.Write<uint16_t>(0);
   writer.Write<uint8_t>(header.host_port);
+  if (is_run) writer.Write<uint8_t>(header.packet_count);
   writer.Write<uint32_t>(header.ingress_incarnation);
   writer.Write<uint32_t>(header.egress_incarnation);
   WriteChannelTimestamp(writer, header.timestamp);
@@ -44,7 +46,8 @@ size_t PrependDataHeader(RackId destination, const DataHeader& header, uint8_t* 
 }
 
 uint32_t GetSamplingKey(RoutedRecord record) {
-  ByteReader reader(record.bytes().subspan(std::min(kFixedHeaderSize, record.bytes().size())));
+  const size_t offset = kFixedHeaderSize + (record.is_run() ? 1 : 0);
+  ByteReader reader(record.bytes().subspan(std::min(offset, record.bytes().size())));
   return record.flow_hash() + reader.ReadVarint();
 }
 
@@ -55,6 +58,7 @@ std::optional<DataRecord> ParseDataRecord(RoutedRecord record) {
   reader.Read<uint8_t>();
   header.queue_delay = reader.Read<uint8_t>();
   header.host_port = reader.Read<uint8_t>();
+  if (record.is_run()) header.packet_count = reader.Read<uint8_t>();
   header.ingress_incarnation = reader.Read<uint32_t>();
   header.egress_incarnation = reader.Read<uint32_t>();
   header.timestamp = ReadChannelTimestamp(reader);
@@ -63,7 +67,8 @@ std::optional<DataRecord> ParseDataRecord(RoutedRecord record) {
   const uint64_t predecessor_distance = reader.ReadVarint();
   if ((record.flags() & kTakeoverFlag) != 0) header.replaced_owner = reader.Read<uint32_t>();
   if (reader.failed() || base_distance >= std::min(header.sequence, kSequenceWindow) ||
-      predecessor_distance > base_distance || header.ingress_incarnation == 0) {
+      predecessor_distance > base_distance || header.ingress_incarnation == 0 ||
+      (record.is_run() && !TcpRun::Parse(reader.rest(), header.packet_count))) {
     return std::nullopt;
   }
   header.base = header.sequence - base_distance;

@@ -1,7 +1,8 @@
 // The body of a data record. Fields marked "v" are varints.
 //
-//   flow_hash:4 flowlet_id:1 queue_delay:1 host_port:1 ingress_incarnation:4 egress_incarnation:4
-//   timestamp:5 sequence:v sequence-base:v sequence-predecessor:v [replaced_owner:4] ip_packet...
+//   flow_hash:4 flowlet_id:1 queue_delay:1 host_port:1 [packet_count:1] ingress_incarnation:4
+//   egress_incarnation:4 timestamp:5 sequence:v sequence-base:v sequence-predecessor:v
+//   [replaced_owner:4] ip_packet...
 //
 // A request for an acknowledgment has the same body, without an IP packet. A data record without
 // one is a placeholder: it takes the sequence of a packet that the egress ToR cannot accept.
@@ -9,10 +10,14 @@
 
 #include "core/wire/channel_timestamp.h"
 #include "core/wire/record.h"
+#include "core/wire/run.h"
 
 namespace suvi {
 
 inline constexpr size_t kMaxDataHeaderSize = kRoutedHeaderSize + 20 + 9 + 2 * 3 + 4;
+
+// Before its labels.
+inline constexpr size_t kMaxRunRecordSize = kMaxDataHeaderSize + 1 + kMaxRunSize;
 
 // A flag of data records: the ingress ToR has sent an earlier copy.
 inline constexpr uint8_t kRetransmissionFlag = 0x10;
@@ -46,6 +51,8 @@ struct DataHeader {
   // Set on the way, as kStallFlag and kOverloadFlag.
   bool has_waited_in_stall = false;
   bool has_overload_mark = false;
+  // Above 1 for a run.
+  uint8_t packet_count = 1;
 };
 
 struct DataRecord {

@@ -73,7 +73,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassRule, traffic_class, protocol, addresses
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassPlan, dscp_classes, rules, minimum_shares)
 SUVI_DEFINE_JSON_WITH_OPTIONAL(SwitchConfig,
                                (send_group_count, rack_list_hashes, machine_first_rack,
-                                rack_machine_hashes, classes, diameter),
+                                rack_machine_hashes, classes, diameter, max_run_packet_count),
                                id, label, name, endpoint, tier, top_tier, ports, host_ports,
                                addresses, settings, round_trip, probe_round_trip, key)
 

@@ -6,24 +6,19 @@
 namespace suvi {
 namespace {
 
-uint16_t GetTcpFlags(Bytes frame, TcpLayout layout) {
-  return LoadInteger<uint16_t>(&frame[layout.tcp_offset + kTcpFlagsOffset]);
-}
-
 // Returns nothing unless `frame` is a TCP segment with data, and without padding or unusual flags.
 std::optional<TcpLayout> ParsePlainData(Bytes frame) {
   const std::optional<Ipv4Packet> packet = ParseIpv4Frame(frame);
   if (!packet || frame.size() != kEthernetHeaderSize + packet->bytes().size()) return std::nullopt;
   const std::optional<TcpLayout> layout = TcpLayout::Parse(*packet);
   const bool is_plain =
-      layout && frame.size() > layout->payload_offset &&
-      (GetTcpFlags(frame, *layout) & 0x0fff & ~(kTcpPush | kTcpEcnEcho)) == kTcpAck;
+      layout && frame.size() > layout->payload_offset && HasPlainFlags(frame, *layout);
   return is_plain ? layout : std::nullopt;
 }
 
 // True if the headers of `next` are those of the frame that follows the full-size `previous` when a
 // large segment is cut.
-bool IsSuccessor(Bytes previous, Bytes next, TcpLayout layout) {
+bool IsSuccessor(Bytes previous, uint16_t previous_packet_count, Bytes next, TcpLayout layout) {
   constexpr size_t kIp = kEthernetHeaderSize;
   const size_t tcp = layout.tcp_offset;
   const auto is_equal = [&](size_t begin, size_t end) {
@@ -35,7 +30,7 @@ bool IsSuccessor(Bytes previous, Bytes next, TcpLayout layout) {
   };
   // Left out: the IP packet's size and both checksums. Only the last frame can have PSH.
   return next.size() > layout.payload_offset && is_equal(0, kIp + kIpv4SizeOffset) &&
-         has_increment(kIp + kIpv4IdOffset, uint16_t{1}) && is_equal(kIp + 6, kIp + 10) &&
+         has_increment(kIp + kIpv4IdOffset, previous_packet_count) && is_equal(kIp + 6, kIp + 10) &&
          is_equal(kIp + 12, tcp + kTcpSequenceOffset) &&
          has_increment(tcp + kTcpSequenceOffset,
                        static_cast<uint32_t>(previous.size() - layout.payload_offset)) &&
@@ -49,8 +44,22 @@ iovec MakePiece(const void* data, size_t size) { return {const_cast<void*>(data)
 }  // namespace
 
 Bytes FrameCoalescer::GetFrame(size_t index) const {
-  return Bytes(static_cast<const uint8_t*>(frames_[index].iov_base), frames_[index].iov_len)
-      .subspan(kLengthPrefixSize);
+  const Bytes frame =
+      Bytes(static_cast<const uint8_t*>(frames_[index].iov_base), frames_[index].iov_len)
+          .subspan(kLengthPrefixSize);
+  if (GetPacketCount(index) == 1) return frame;
+  return frame.first(kEthernetHeaderSize + TcpRun(&frame[kEthernetHeaderSize]).segment().size());
+}
+
+size_t FrameCoalescer::GetSegmentSize(size_t index, TcpLayout layout) const {
+  const Bytes frame = GetFrame(index);
+  return GetPacketCount(index) == 1 ? frame.size() - layout.payload_offset
+                                    : TcpRun(&frame[kEthernetHeaderSize]).segment_size();
+}
+
+// No host has computed a checksum for the packets of a run.
+bool FrameCoalescer::IsIntact(size_t index, TcpLayout layout) const {
+  return GetPacketCount(index) > 1 || layout.ComputeTcpChecksum(GetFrame(index)) == 0;
 }
 
 size_t FrameCoalescer::WriteFrames(std::span<const iovec> frames, const Writer& write) {
@@ -93,28 +102,34 @@ void FrameCoalescer::ResolveInterruptedWrite(uint64_t device_write_count) {
 }
 
 FrameCoalescer::Group FrameCoalescer::BuildGroup(size_t first_index) const {
-  Group group{.first_index = first_index, .size = GetFrame(first_index).size()};
-  const std::optional<TcpLayout> layout = ParsePlainData(GetFrame(first_index));
+  const Bytes first = GetFrame(first_index);
+  const bool is_run = GetPacketCount(first_index) > 1;
+  Group group{.first_index = first_index, .size = first.size()};
+  const std::optional<TcpLayout> layout =
+      is_run ? TcpLayout::Parse(ParseIpv4Frame(first).value()) : ParsePlainData(first);
   if (!layout) return group;
   group.layout = *layout;
-  for (; group.end_index() < frames_.size(); ++group.frame_count) {
-    const Bytes frame = GetFrame(group.end_index());
-    if (!ParsePlainData(frame) || !CanAppend(group, frame)) break;
-    group.size += frame.size() - layout->payload_offset;
+  group.segment_size = GetSegmentSize(first_index, *layout);
+  for (; group.end_index() < frames_.size() && CanAppendNextFrame(group); ++group.frame_count) {
+    group.size += GetFrame(group.end_index()).size() - layout->payload_offset;
   }
+  if (group.frame_count == 1 && !is_run) group.segment_size = 0;
   return group;
 }
 
-bool FrameCoalescer::CanAppend(const Group& group, Bytes frame) const {
-  const Bytes first = GetFrame(group.first_index);
-  const Bytes last = GetFrame(group.end_index() - 1);
+bool FrameCoalescer::CanAppendNextFrame(const Group& group) const {
+  const size_t index = group.end_index();
+  const Bytes last = GetFrame(index - 1);
+  const Bytes frame = GetFrame(index);
   const TcpLayout layout = group.layout;
-  return !has_join_failed_ && group.frame_count < kMaxGroupFrameCount &&
-         last.size() == first.size() && frame.size() <= first.size() &&
-         IsSuccessor(last, frame, layout) &&
+  const size_t last_count = GetPacketCount(index - 1);
+  return !has_join_failed_ && group.frame_count < kMaxGroupFrameCount && ParsePlainData(frame) &&
+         last.size() - layout.payload_offset == last_count * group.segment_size &&
+         IsSuccessor(last, last_count, frame, layout) &&
+         (GetPacketCount(index) > 1 ? GetSegmentSize(index, layout) == group.segment_size
+                                    : GetSegmentSize(index, layout) <= group.segment_size) &&
          group.size + frame.size() - layout.payload_offset <= UINT16_MAX &&
-         (group.frame_count > 1 || layout.ComputeTcpChecksum(first) == 0) &&
-         layout.ComputeTcpChecksum(frame) == 0;
+         (group.frame_count > 1 || IsIntact(group.first_index, layout)) && IsIntact(index, layout);
 }
 
 bool FrameCoalescer::WriteGroup(const Group& group, const Writer& write) const {
@@ -122,7 +137,7 @@ bool FrameCoalescer::WriteGroup(const Group& group, const Writer& write) const {
   VirtioHeader header;
   std::array<iovec, 2 + kMaxGroupFrameCount> pieces;
   pieces[0] = MakePiece(&header, sizeof header);
-  if (group.frame_count == 1) {
+  if (group.segment_size == 0) {
     pieces[1] = MakePiece(first.data(), first.size());
     return write(std::span(pieces).first(2));
   }
@@ -131,7 +146,7 @@ bool FrameCoalescer::WriteGroup(const Group& group, const Writer& write) const {
   header = {.flags = VirtioHeader::kNeedsChecksum,
             .gso_type = VirtioHeader::kGsoTcpV4,
             .header_size = static_cast<uint16_t>(layout.payload_offset),
-            .gso_size = static_cast<uint16_t>(first.size() - layout.payload_offset),
+            .gso_size = static_cast<uint16_t>(group.segment_size),
             .checksum_start = static_cast<uint16_t>(layout.tcp_offset),
             .checksum_offset = kTcpChecksumOffset};
   std::array<uint8_t, kMaxTcpFrameHeaderSize> headers;

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "core/wire/run.h"
 #include "daemon/io/offload_headers.h"
 #include "daemon/io/port_storage.h"
 
@@ -11,8 +12,9 @@ namespace suvi {
 
 // Joins adjacent TCP segments of a flow into one write to a TAP device, as a NIC's receive
 // offload does. It joins only frames that cutting the result would restore exactly, and whose
-// checksums are correct, because the kernel trusts the result. It never waits for a frame, and
-// writes in order, so that the frames after a failed write stay with the caller.
+// checksums are correct, because the kernel trusts the result. A run is always in one write. It
+// never waits for a frame, and writes in order, so that the frames after a failed write stay with
+// the caller.
 class FrameCoalescer {
  public:
   // Writes a VirtioHeader and one frame, from the pieces. Returns false if it could not.
@@ -40,11 +42,19 @@ class FrameCoalescer {
     // Of the joined frame.
     size_t size = 0;
     TcpLayout layout;
+    // Of each packet's payload but the last. Zero if the group is one frame that stays unchanged.
+    size_t segment_size = 0;
   };
 
+  [[nodiscard]] size_t GetPacketCount(size_t index) const {
+    return GetPrefixedPacketCount(frames_[index].iov_base);
+  }
+  // Without a run's zeros.
   [[nodiscard]] Bytes GetFrame(size_t index) const;
+  [[nodiscard]] size_t GetSegmentSize(size_t index, TcpLayout layout) const;
+  [[nodiscard]] bool IsIntact(size_t index, TcpLayout layout) const;
   [[nodiscard]] Group BuildGroup(size_t first_index) const;
-  [[nodiscard]] bool CanAppend(const Group& group, Bytes frame) const;
+  [[nodiscard]] bool CanAppendNextFrame(const Group& group) const;
   [[nodiscard]] bool WriteGroup(const Group& group, const Writer& write) const;
   static void MarkFrames(const Group& group, FrameSet& frames);
 

@@ -45,18 +45,38 @@ FrameSegmenter::FrameSegmenter(const VirtioHeader& header, Bytes buffer)
   pseudo_header_sum_ = SumPseudoHeaderWithoutLength(header, buffer_, layout_);
 }
 
-size_t FrameSegmenter::GetFrameSize(size_t index) const {
-  if (payload_size_ == 0) return buffer_.size();
-  return std::min(buffer_.size() - index * payload_size_, layout_.payload_offset + payload_size_);
+FrameSegmenter FrameSegmenter::FromRun(Bytes frame) {
+  const auto segment_size =
+      static_cast<uint16_t>(TcpRun(&frame[kEthernetHeaderSize]).segment_size());
+  return {{.gso_type = VirtioHeader::kGsoTcpV4, .gso_size = segment_size}, frame};
 }
 
-void FrameSegmenter::CopyFrame(size_t index, MutableBytes frame) const {
+size_t FrameSegmenter::GetMaxRunCount() const {
+  if (payload_size_ == 0 || layout_.tcp_offset != kEthernetHeaderSize + kMinIpv4HeaderSize ||
+      !HasPlainFlags(buffer_, layout_)) {
+    return 1;
+  }
+  const size_t packet_size = layout_.payload_offset - kEthernetHeaderSize + payload_size_;
+  return std::clamp<size_t>(kMaxRunSize / packet_size, 1, kMaxRunPacketCount);
+}
+
+size_t FrameSegmenter::GetFrameSize(size_t index, size_t count) const {
+  if (payload_size_ == 0) return buffer_.size();
+  return std::min(buffer_.size() - index * payload_size_,
+                  layout_.payload_offset + count * payload_size_) +
+         (count - 1) * (layout_.payload_offset - kEthernetHeaderSize);
+}
+
+void FrameSegmenter::CopyFrame(size_t index, MutableBytes frame, size_t count) const {
   if (payload_size_ == 0) {
     std::ranges::copy(buffer_, frame.begin());
     if ((header_.flags & VirtioHeader::kNeedsChecksum) != 0) CompleteChecksum(header_, frame);
     return;
   }
   const size_t header_size = layout_.payload_offset;
+  const size_t zero_count = (count - 1) * (header_size - kEthernetHeaderSize);
+  std::ranges::fill(frame.last(zero_count), 0);
+  frame = frame.first(frame.size() - zero_count);
   std::copy_n(buffer_.begin() + header_size + index * payload_size_, frame.size() - header_size,
               std::copy_n(buffer_.begin(), header_size, frame.begin()));
   AddToField<uint16_t>(&frame[kEthernetHeaderSize + kIpv4IdOffset], index);
@@ -64,10 +84,11 @@ void FrameSegmenter::CopyFrame(size_t index, MutableBytes frame) const {
   uint8_t* tcp = &frame[layout_.tcp_offset];
   AddToField<uint32_t>(tcp + kTcpSequenceOffset, index * payload_size_);
   // CWR needs no rule: without TUN_F_TSO_ECN, the kernel cuts a segment that has it.
-  if (index + 1 < frame_count_) {
+  if (index + count < frame_count_) {
     StoreInteger<uint16_t>(tcp + kTcpFlagsOffset,
                            LoadInteger<uint16_t>(tcp + kTcpFlagsOffset) & ~(kTcpFin | kTcpPush));
   }
+  if (count > 1) return StoreInteger<uint16_t>(tcp + kTcpChecksumOffset, payload_size_);
   StoreInteger<uint16_t>(tcp + kTcpChecksumOffset, 0);
   const Bytes segment = frame.subspan(layout_.tcp_offset);
   StoreInteger<uint16_t>(tcp + kTcpChecksumOffset,

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <vector>
+
+#include "core/wire/run.h"
 #include "daemon/io/offload_headers.h"
 
 namespace suvi {
@@ -13,11 +16,17 @@ class FrameSegmenter {
   // it, the result is the unchanged buffer as one frame.
   FrameSegmenter(const VirtioHeader& header, Bytes buffer);
 
+  // `frame` has an Ethernet header and a valid run.
+  static FrameSegmenter FromRun(Bytes frame);
+
   [[nodiscard]] Bytes buffer() const { return buffer_; }
   [[nodiscard]] size_t frame_count() const { return frame_count_; }
-  [[nodiscard]] size_t GetFrameSize(size_t index) const;
-  // Builds a frame in `frame`, which has the size of GetFrameSize.
-  void CopyFrame(size_t index, MutableBytes frame) const;
+  // The most frames that may form one run.
+  [[nodiscard]] size_t GetMaxRunCount() const;
+  // With a `count` above 1, both are for one frame with a run of that many, from `index` on.
+  [[nodiscard]] size_t GetFrameSize(size_t index, size_t count = 1) const;
+  // Builds it in `frame`, which has the size of GetFrameSize.
+  void CopyFrame(size_t index, MutableBytes frame, size_t count = 1) const;
 
  private:
   VirtioHeader header_;
@@ -29,5 +38,18 @@ class FrameSegmenter {
   // Of the TCP pseudo-header without its length.
   uint32_t pseudo_header_sum_ = 0;
 };
+
+// Calls `visit` with each ordinary frame that `frame` stands for.
+template <typename Visitor>
+void ForEachFrame(Bytes frame, size_t packet_count, Visitor visit) {
+  if (packet_count == 1) return visit(frame);
+  const FrameSegmenter segmenter = FrameSegmenter::FromRun(frame);
+  std::vector<uint8_t> buffer;
+  for (size_t index = 0; index < packet_count; ++index) {
+    buffer.resize(segmenter.GetFrameSize(index));
+    segmenter.CopyFrame(index, buffer);
+    visit(Bytes(buffer));
+  }
+}
 
 }  // namespace suvi

@@ -57,7 +57,7 @@ void CountFramesOfMissingDevice(const SwitchConfig& config, const PortStorage& s
 
 std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortStorage& storage,
                                          FlowFilter can_accept_flow, bool is_start,
-                                         HostIoState inherited_state) {
+                                         HostIoState inherited_state, RunPolicy run_policy) {
   TapLossAccount::CountUnopenedDevices(storage);
   const HostIndex host = config.addresses.GetHostIndex({config.id, storage.port});
   // The file exists if the port was last opened as a stream port.
@@ -93,7 +93,7 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
   // Until a handover is committed, the predecessor can resume and open a stream port.
   const bool is_handover = is_start && !is_recovered && inherited_state.is_tap;
   auto port = std::make_unique<TapHostPort>(*record, config, storage, std::move(can_accept_flow),
-                                            std::move(inherited_state));
+                                            std::move(inherited_state), std::move(run_policy));
   if (!is_handover) unlink(socket_name.c_str());
   return port;
 }

@@ -14,7 +14,7 @@ namespace suvi {
 // working directory must be the run directory.
 std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortStorage& storage,
                                          FlowFilter can_accept_flow, bool is_start,
-                                         HostIoState inherited_state = {});
+                                         HostIoState inherited_state, RunPolicy run_policy = {});
 
 // Whether OpenHostPort may open a TAP port for the switch.
 bool HasTapRecords(const SwitchConfig& config);

@@ -7,7 +7,7 @@
 #include <span>
 
 #include "base/traffic_class.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/run.h"
 #include "daemon/io/host_io_state.h"
 #include "daemon/io/poll_set.h"
 
@@ -15,6 +15,13 @@ namespace suvi {
 
 // An Ethernet header with a VLAN tag, and the largest IPv4 packet. The core enforces the host MTU.
 inline constexpr size_t kMaxFrameSize = 18 + 65535;
+
+// `frames` are as for HostPortIo::WriteFrames.
+inline size_t CountPrefixedPackets(std::span<const iovec> frames) {
+  size_t count = 0;
+  for (const iovec& frame : frames) count += GetPrefixedPacketCount(frame.iov_base);
+  return count;
+}
 
 // The I/O of one host port. Each batch calls AddToPoll, polls, and calls BeginBatch before it reads
 // or writes. No call blocks.
@@ -47,6 +54,8 @@ class HostPortIo {
   virtual void FinishReading() {}
   // When the frame that ReadFrame returned last could start to cross the host link.
   [[nodiscard]] virtual TimePoint input_time() const = 0;
+  // Above 1 if that frame has a run.
+  [[nodiscard]] virtual size_t input_packet_count() const { return 1; }
   // True if that frame may be of an earlier host than the connected one.
   [[nodiscard]] virtual bool IsInputStale() const { return false; }
   // While ReadFrame cannot get to a new host's first frames, shows them to `visit` now and then.

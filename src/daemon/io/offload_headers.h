@@ -79,4 +79,12 @@ struct TcpLayout {
   size_t payload_offset = 0;
 };
 
+inline uint16_t GetTcpFlags(Bytes frame, TcpLayout layout) {
+  return LoadInteger<uint16_t>(&frame[layout.tcp_offset + kTcpFlagsOffset]);
+}
+
+inline bool HasPlainFlags(Bytes frame, TcpLayout layout) {
+  return (GetTcpFlags(frame, layout) & 0x0fff & ~(kTcpPush | kTcpEcnEcho)) == kTcpAck;
+}
+
 }  // namespace suvi

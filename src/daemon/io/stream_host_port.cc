@@ -13,6 +13,7 @@
 #include "base/system_time.h"
 #include "core/config/read_progress.h"
 #include "daemon/io/class_connection.h"
+#include "daemon/io/frame_segmenter.h"
 #include "daemon/io/peer_queue.h"
 #include "daemon/io/socket_calls.h"
 
@@ -47,9 +48,9 @@ size_t GetAtomicWriteSize(const FileDescriptor& socket, int buffer_size) {
   CheckSystemCall(getsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &buffer_size, &option_size),
                   "getsockopt");
   const size_t size = std::min(34 << 10, buffer_size / 2 - 64);
-  if (size < kLengthPrefixSize + kEthernetHeaderSize + kMaxHostMtu) {
+  if (size < kMaxRunSize + kMaxRunPacketCount * (kLengthPrefixSize + kEthernetHeaderSize)) {
     throw OperationError(fmt::format(
-        "net.core.wmem_max is {}, but a stream port needs at least 16384", buffer_size / 2));
+        "net.core.wmem_max is {}, but a stream port needs at least 32768", buffer_size / 2));
   }
   return size;
 }
@@ -63,6 +64,23 @@ uint64_t ReadInode(const std::string& path) {
 FileDescriptor InheritOrListen(const std::string& path, HostIoState& state) {
   const bool is_reachable = state.socket_path == path && state.socket_inode == ReadInode(path);
   return is_reachable ? std::move(state.descriptors.at(0)) : ListenOnUnixSocket(path);
+}
+
+// Returns the stream of the run's frames. It is valid until the next call.
+iovec CutRun(const iovec& prefixed_frame) {
+  thread_local std::vector<uint8_t> stream;
+  const auto* prefix = static_cast<const uint8_t*>(prefixed_frame.iov_base);
+  const FrameSegmenter segmenter =
+      FrameSegmenter::FromRun(Bytes(prefix, prefixed_frame.iov_len).subspan(kLengthPrefixSize));
+  stream.resize(kMaxFrameSize);
+  size_t offset = 0;
+  for (size_t index = 0; index < segmenter.frame_count(); ++index) {
+    const size_t size = segmenter.GetFrameSize(index);
+    StoreInteger<uint32_t>(&stream[offset], size);
+    segmenter.CopyFrame(index, MutableBytes(stream).subspan(offset + kLengthPrefixSize, size));
+    offset += kLengthPrefixSize + size;
+  }
+  return {stream.data(), offset};
 }
 
 bool IsClosed(const FileDescriptor& socket) {
@@ -380,17 +398,27 @@ void StreamHostPort::ReadInput(Input& input) {
 }
 
 size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
-  StoreUnreadCount(frames.size());
+  StoreUnreadCount(CountPrefixedPackets(frames));
+  const auto is_run = [&](size_t index) {
+    return GetPrefixedPacketCount(frames[index].iov_base) > 1;
+  };
   size_t frame_count = 0;
   size_t written_size = 0;
   while (is_connected_ && frame_count < frames.size()) {
+    const bool has_run = is_run(frame_count);
     size_t size = frames[frame_count].iov_len;
     size_t end = frame_count + 1;
-    while (is_peer_visible_ && end < frames.size() &&
+    while (is_peer_visible_ && !has_run && end < frames.size() && !is_run(end) &&
            size + frames[end].iov_len <= max_write_size_) {
       size += frames[end++].iov_len;
     }
-    if (!WriteAtomically(frames.subspan(frame_count, end - frame_count), size, written_size)) break;
+    const iovec piece = has_run ? CutRun(frames[frame_count]) : iovec();
+    if (has_run) size = piece.iov_len;
+    if (!WriteAtomically(
+            has_run ? std::span(&piece, 1) : frames.subspan(frame_count, end - frame_count), size,
+            written_size)) {
+      break;
+    }
     written_size += size;
     frame_count = end;
   }

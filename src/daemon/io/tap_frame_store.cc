@@ -30,23 +30,32 @@ TapFrameStore::Slot& TapFrameStore::GetSlot(size_t index) const {
 
 uint64_t TapFrameStore::HashSlot(const Slot& slot) const {
   return HashStoredBytes(&slot.serial, sizeof slot - sizeof slot.checksum +
-                                           std::min<size_t>(slot.frame_size, max_frame_size_));
+                                           GetStoredSize(slot.frame_size, slot.packet_count));
 }
 
 std::vector<TapFrameStore::Slot*> TapFrameStore::Recover() {
   storage_.DiscardStreamInput();
   const TapInputCommit last = storage_.RecoverTapCommit();
   std::vector<Slot*> slots;
-  std::vector<Slot*> free_slots;
   uint64_t checksum = 0;
-  for (size_t count = file_.bytes().size() / slot_size_; count > 0; --count) {
-    Slot& slot = GetSlot(indexes_.Allocate());
+  const size_t slot_count = file_.bytes().size() / slot_size_;
+  for (size_t index = 0; index < slot_count;) {
+    Slot& slot = GetSlot(index);
+    const size_t count = CountSlots(slot.frame_size, slot.packet_count);
     const bool is_queued = slot.serial != 0 && slot.serial < last.next_serial &&
-                           slot.serial != last.removed_serial && slot.checksum == HashSlot(slot);
-    (is_queued ? slots : free_slots).push_back(&slot);
-    if (is_queued) checksum += slot.checksum;
+                           slot.serial != last.removed_serial && index + count <= slot_count &&
+                           index % SlotAllocator::kGroupSize + count <= SlotAllocator::kGroupSize &&
+                           count < SlotAllocator::kGroupSize && slot.checksum == HashSlot(slot);
+    if (!is_queued) {
+      slot.serial = 0;
+      ++index;
+      continue;
+    }
+    slots.push_back(&slot);
+    checksum += slot.checksum;
+    indexes_.MarkUsed(index, count);
+    index += count;
   }
-  for (Slot* slot : free_slots) FreeSlot(*slot);
   if (checksum != last.checksum) {
     PrintWarning("discarding " + storage_.input_path.string() + ": it is not as last committed");
     slots.clear();
@@ -57,7 +66,8 @@ std::vector<TapFrameStore::Slot*> TapFrameStore::Recover() {
   next.checksum = checksum;
   ++next.next_serial;
   if (last.read_number != storage_.commits.read_count.Get()) next.unqueued_count = 0;
-  next.frame_count = slots.size() + next.unqueued_count;
+  next.frame_count = next.unqueued_count;
+  for (const Slot* slot : slots) next.frame_count += slot->packet_count;
   storage_.CommitRefusals(commit(), next, RefusalReason::kInputLost,
                           last.frame_count - next.frame_count);
   if (slots.empty()) ReleaseMemory();
@@ -75,7 +85,8 @@ std::optional<std::pair<FrameSegmenter, size_t>> TapFrameStore::GetInterruptedRe
 
 bool TapFrameStore::ReserveRead() {
   // Each frame of a large segment repeats the headers, and removed_slot_ is not yet free.
-  const size_t slot_count = kMaxFrameSize / (max_frame_size_ - kMaxTcpFrameHeaderSize) + 2;
+  const size_t slot_count = kMaxFrameSize / (max_frame_size_ - kMaxTcpFrameHeaderSize) + 1 +
+                            (removed_slot_ != nullptr ? removed_slot_->packet_count : 1);
   return file_.Reserve((commit().Get().frame_count + slot_count) * slot_size_);
 }
 
@@ -101,24 +112,30 @@ void TapFrameStore::FinishRead(const FrameSegmenter& read, size_t read_size) {
 }
 
 TapFrameStore::Slot* TapFrameStore::Add(const FrameSegmenter& read, size_t queue_index,
-                                        TimePoint now, const FlowKey& flow) {
-  if (!file_.Reserve((indexes_.lowest_free_index() + 1) * slot_size_)) {
+                                        TimePoint now, const FlowKey& flow, size_t count) {
+  const size_t size = GetNextFrameSize(read, count);
+  const size_t slot_count = CountSlots(size, count);
+  const size_t slot_index = indexes_.FindRange(slot_count);
+  if (!file_.Reserve((slot_index + slot_count) * slot_size_)) {
+    if (count > 1) return Add(read, queue_index, now, flow);
     Refuse(read);
     return nullptr;
   }
   TapInputCommit next = commit().Get();
-  const size_t index = read.frame_count() - next.unqueued_count--;
-  const size_t size = read.GetFrameSize(index);
-  Slot& slot = GetSlot(indexes_.Allocate());
+  const size_t index = read.frame_count() - next.unqueued_count;
+  next.unqueued_count -= count;
+  indexes_.MarkUsed(slot_index, slot_count);
+  Slot& slot = GetSlot(slot_index);
   slot = {.serial = next.next_serial++,
           .push_time = now,
           .frame_size = static_cast<uint32_t>(size),
+          .packet_count = static_cast<uint32_t>(count),
           .queue_index = static_cast<uint32_t>(queue_index),
           .source_port = flow.source_port,
           .destination_port = flow.destination_port};
   auto* data = reinterpret_cast<uint8_t*>(&slot + 1);
-  if (size <= max_frame_size_) {
-    read.CopyFrame(index, {data, size});
+  if (GetStoredSize(size, count) == size) {
+    read.CopyFrame(index, {data, size}, count);
   } else {
     std::vector<uint8_t>& tail = frame_tails_[&slot];
     tail.resize(size);
@@ -141,7 +158,7 @@ void TapFrameStore::Refuse(const FrameSegmenter& read) {
 
 Bytes TapFrameStore::GetFrame(const Slot& slot) {
   const auto* data = reinterpret_cast<const uint8_t*>(&slot + 1);
-  if (slot.frame_size <= max_frame_size_) return {data, slot.frame_size};
+  if (slot.frame_size <= max_frame_size_ || slot.packet_count > 1) return {data, slot.frame_size};
   oversized_frame_.assign(data, data + max_frame_size_);
   if (const auto tail = frame_tails_.find(&slot); tail != frame_tails_.end()) {
     oversized_frame_.insert(oversized_frame_.end(), tail->second.begin(), tail->second.end());
@@ -154,18 +171,21 @@ void TapFrameStore::Remove(Slot& slot, bool is_taken) {
   if (removed_slot_ != nullptr) FreeSlot(*removed_slot_);
   removed_slot_ = &slot;
   TapInputCommit next = commit().Get();
-  next.rx_frames = is_taken ? storage_.rx_frames() + 1 : 0;
+  next.rx_frames = is_taken ? storage_.rx_frames() + slot.packet_count : 0;
   next.checksum -= slot.checksum;
   next.removed_serial = slot.serial;
-  --next.frame_count;
-  storage_.CommitRefusals(commit(), next, RefusalReason::kTapOverflow, is_taken ? 0 : 1,
-                          is_taken ? 0 : slot.frame_size);
+  next.frame_count -= slot.packet_count;
+  const size_t size = slot.frame_size + (slot.packet_count - 1) * kEthernetHeaderSize;
+  storage_.CommitRefusals(commit(), next, RefusalReason::kTapOverflow,
+                          is_taken ? 0 : slot.packet_count, is_taken ? 0 : size);
 }
 
 void TapFrameStore::FreeSlot(Slot& slot) {
-  slot.serial = 0;
+  const size_t index = (reinterpret_cast<uint8_t*>(&slot) - file_.bytes().data()) / slot_size_;
+  const size_t count = CountSlots(slot.frame_size, slot.packet_count);
   if (slot.frame_size > max_frame_size_) frame_tails_.erase(&slot);
-  indexes_.Free((reinterpret_cast<uint8_t*>(&slot) - file_.bytes().data()) / slot_size_);
+  slot.serial = 0;
+  indexes_.MarkFree(index, count);
 }
 
 void TapFrameStore::ReleaseMemory() {

@@ -3,10 +3,10 @@
 #include <map>
 #include <vector>
 
-#include "base/index_allocator.h"
 #include "core/wire/flow_hash.h"
 #include "daemon/io/frame_segmenter.h"
 #include "daemon/io/port_storage.h"
+#include "daemon/io/slot_allocator.h"
 
 namespace suvi {
 
@@ -23,7 +23,9 @@ class TapFrameStore {
     // Ascends in the order of reading. Zero in a free slot.
     uint64_t serial;
     TimePoint push_time;
-    uint32_t frame_size : 24;
+    uint32_t frame_size : 18;
+    // Above 1 for a run, which takes the following slots too.
+    uint32_t packet_count : 6;
     // Of the device.
     uint32_t queue_index : 8;
     // Of the frame's flow in the queue, since a later fragment has none.
@@ -55,11 +57,13 @@ class TapFrameStore {
   void FinishRead(const FrameSegmenter& read, size_t read_size);
   [[nodiscard]] size_t frame_count() const { return commit().Get().frame_count; }
   [[nodiscard]] size_t unqueued_count() const { return commit().Get().unqueued_count; }
-  [[nodiscard]] size_t GetNextFrameSize(const FrameSegmenter& read) const {
-    return read.GetFrameSize(read.frame_count() - unqueued_count());
+  [[nodiscard]] size_t GetNextFrameSize(const FrameSegmenter& read, size_t count = 1) const {
+    return read.GetFrameSize(read.frame_count() - unqueued_count(), count);
   }
-  // Adds the read's next frame. Refuses it and returns null if there is no space.
-  Slot* Add(const FrameSegmenter& read, size_t queue_index, TimePoint now, const FlowKey& flow);
+  // Adds the read's next frame, or its next `count` as a run if there are enough adjacent slots.
+  // Refuses one and returns null if there is no space.
+  Slot* Add(const FrameSegmenter& read, size_t queue_index, TimePoint now, const FlowKey& flow,
+            size_t count = 1);
   void Refuse(const FrameSegmenter& read);
 
   // Valid until the next call of GetFrame or Add, also if the slot is removed.
@@ -73,6 +77,14 @@ class TapFrameStore {
  private:
   [[nodiscard]] DoubleBuffer<TapInputCommit>& commit() const { return storage_.port_commits().tap; }
   [[nodiscard]] Slot& GetSlot(size_t index) const;
+  // Both are for a frame of `size` bytes. The first omits the bytes that do not outlive the
+  // process.
+  [[nodiscard]] size_t GetStoredSize(size_t size, size_t packet_count) const {
+    return packet_count > 1 ? size : std::min(size, max_frame_size_);
+  }
+  [[nodiscard]] size_t CountSlots(size_t size, size_t packet_count) const {
+    return packet_count > 1 ? (sizeof(Slot) + size + slot_size_ - 1) / slot_size_ : 1;
+  }
   [[nodiscard]] uint64_t HashSlot(const Slot& slot) const;
   void FreeSlot(Slot& slot);
 
@@ -80,7 +92,7 @@ class TapFrameStore {
   size_t max_frame_size_;
   size_t slot_size_;
   InputFile file_;
-  IndexAllocator indexes_;
+  SlotAllocator indexes_;
   // It stays unchanged until the next removal, since its own may be void.
   Slot* removed_slot_ = nullptr;
   std::vector<uint8_t> oversized_frame_;

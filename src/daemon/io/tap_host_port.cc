@@ -86,7 +86,7 @@ HostIoState TapHostPort::OpenDevice(const TapRecord& record, const SwitchConfig&
 
 TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
                          const PortStorage& storage, FlowFilter can_accept_flow,
-                         HostIoState inherited_state)
+                         HostIoState inherited_state, RunPolicy run_policy)
     : config_(config),
       storage_(storage),
       namespace_id_(record.namespace_id),
@@ -124,6 +124,7 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
         return owner ? addresses.GetHostIndex(*owner) : addresses.host_count();
       },
       config.classes);
+  input_->SetRunPolicy(std::move(run_policy));
   if (!device_) return;
   reader_.emplace(device_->queues, GetReadLimits(config, rate_, device_->properties), *input_,
                   taken_frames_);
@@ -392,10 +393,12 @@ std::optional<Bytes> TapHostPort::ReadFrame(ClassSet /*readable_classes*/) {
   const std::optional<Bytes> frame =
       input_->Pop(batch_time_, std::max(link_time_, earliest_input_time_));
   if (!frame) return std::nullopt;
-  if (reader_) taken_frames_.AddTaken(reader_->GetLastQueueIndex(), *frame);
+  if (reader_) taken_frames_.AddTaken(reader_->GetLastQueueIndex(), *frame, input_packet_count());
   is_input_stale_ = input_->last_push_time() < connection_time_ ||
                     (monitor_ && monitor_->watch.HasFormerSource(*frame));
-  link_time_ = std::max(link_time_, input_time()) + rate_.GetTransferTime(frame->size());
+  link_time_ =
+      std::max(link_time_, input_time()) +
+      rate_.GetTransferTime(frame->size() + (input_packet_count() - 1) * kEthernetHeaderSize);
   return frame;
 }
 
@@ -415,12 +418,13 @@ size_t TapHostPort::WriteFrames(std::span<const iovec> frames) {
   });
   is_output_blocked_ = frame_count < frames.size();
   if (frame_count == 0) return 0;
+  const size_t packet_count = CountPrefixedPackets(frames.first(frame_count));
   // The kernel counts a write to a former address as one frame, however many it joins.
-  if (frame_count > write_count && !device_->properties.has_hook_programs && monitor_ &&
+  if (packet_count > write_count && !device_->properties.has_hook_programs && monitor_ &&
       monitor_->watch.IsOutdated()) {
-    storage_.counters.unread.Add(frame_count - write_count);
+    storage_.counters.unread.Add(packet_count - write_count);
   }
-  unverified_frame_count_ += frame_count;
+  unverified_frame_count_ += packet_count;
   // The host's kernel has acknowledged or answered the frames within the writes.
   reader_->ExpectInput();
   return frame_count;

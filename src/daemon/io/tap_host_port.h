@@ -21,7 +21,8 @@ class TapHostPort final : public HostPortIo {
  public:
   // `config` must outlive the port.
   TapHostPort(const TapRecord& record, const SwitchConfig& config, const PortStorage& storage,
-              FlowFilter can_accept_flow, HostIoState inherited_state = {});
+              FlowFilter can_accept_flow, HostIoState inherited_state = {},
+              RunPolicy run_policy = {});
   TapHostPort(const TapHostPort&) = delete;
   TapHostPort& operator=(const TapHostPort&) = delete;
   ~TapHostPort() override;
@@ -50,6 +51,7 @@ class TapHostPort final : public HostPortIo {
   [[nodiscard]] TimePoint input_time() const override {
     return std::max(input_->last_push_time(), earliest_input_time_);
   }
+  [[nodiscard]] size_t input_packet_count() const override { return input_->last_packet_count(); }
   [[nodiscard]] bool IsInputStale() const override { return is_input_stale_; }
   size_t WriteFrames(std::span<const iovec> frames) override;
   bool PollClose() override;

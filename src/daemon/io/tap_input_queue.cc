@@ -61,8 +61,8 @@ void TapInputQueue::HandleStall(Duration duration) {
       duration > limits_.timeout ? Duration() : std::min(stall_time_ + duration, limits_.timeout);
 }
 
-size_t TapInputQueue::GetCharge(size_t frame_size) const {
-  return std::max(frame_size, limits_.max_frame_size / kMaxSlotOverhead);
+size_t TapInputQueue::GetCharge(size_t frame_size, size_t packet_count) const {
+  return std::max(frame_size, packet_count * (limits_.max_frame_size / kMaxSlotOverhead));
 }
 
 bool TapInputQueue::MustYieldSpace(size_t queue_index) const {
@@ -180,7 +180,7 @@ void TapInputQueue::AppendEntry(Flow& flow, Slot* slot, TrafficClass traffic_cla
   }
   flow.entries.push_back({slot, ++last_position_, traffic_class});
   idle_classes_ &= ~GetClassBit(traffic_class);
-  const size_t charge = GetCharge(slot->frame_size);
+  const size_t charge = GetCharge(slot->frame_size, slot->packet_count);
   flow.byte_count += charge;
   byte_count_ += charge;
   backlogs_[slot->queue_index] += charge;
@@ -207,12 +207,18 @@ void TapInputQueue::AddFrames(const FrameSegmenter& read, size_t queue_index, Ti
   Flow* flow = FindFrameFlow(packet, traffic_class, queue_index);
   const OpenDatagrams::Match match =
       flow != nullptr ? OpenDatagrams::Match{flow->key} : MatchFragment(*packet, queue_index, now);
+  // The core drops a frame above the MTU, and so does the store.
+  size_t max_count = read.GetFrameSize(0) <= limits_.max_frame_size ? read.GetMaxRunCount() : 1;
+  if (max_count > 1)
+    max_count = std::min(max_count, run_policy_.get_max_count(match.key, traffic_class));
   while (store_.unqueued_count() > 0) {
-    while (is_unpaused && backlogs_[kUnpausedQueue] + GetCharge(store_.GetNextFrameSize(read)) >
-                              limits_.capacity) {
+    const size_t count = std::min(max_count, store_.unqueued_count());
+    const size_t charge = GetCharge(store_.GetNextFrameSize(read, count), count);
+    while (is_unpaused && backlogs_[kUnpausedQueue] > 0 &&
+           backlogs_[kUnpausedQueue] + charge > limits_.capacity) {
       DropFromLargestFlows();
     }
-    Slot* slot = store_.Add(read, queue_index, now, match.key);
+    Slot* slot = store_.Add(read, queue_index, now, match.key, count);
     if (slot == nullptr) continue;
     flow != nullptr ? AppendEntry(*flow, slot, traffic_class) : AddFragment(slot, *packet, match);
   }
@@ -353,8 +359,11 @@ std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {
     Flow& selected = front.entries.front()->push_time > link_time ? FindEarlierFlow(front) : front;
     // It also pays for the frames that must precede its own, so that other flows keep their turns.
     Flow& flow = fragments_.empty() ? selected : KeepFragmentOrder(selected);
+    if (&flow != &selected && flow.entries.front()->packet_count > 1 && !run_policy_.can_accept())
+      break;
     last_push_time_ = flow.entries.front()->push_time;
     last_queue_index_ = flow.entries.front()->queue_index;
+    last_packet_count_ = flow.entries.front()->packet_count;
     Bytes frame = store_.GetFrame(*flow.entries.front().slot);
     const bool is_taken = !SignalCongestion(flow, frame, now - last_push_time_, now);
     const TrafficClass traffic_class = selected.traffic_class;
@@ -371,7 +380,7 @@ std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {
 
 void TapInputQueue::RemoveFirstEntry(Flow& flow, bool is_taken) {
   const Entry entry = flow.entries.front();
-  const size_t charge = GetCharge(entry->frame_size);
+  const size_t charge = GetCharge(entry->frame_size, entry->packet_count);
   flow.byte_count -= charge;
   byte_count_ -= charge;
   backlogs_[entry->queue_index] -= charge;

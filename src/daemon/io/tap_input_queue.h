@@ -19,6 +19,15 @@ using FlowFilter = std::function<bool(const FlowKey& flow, TrafficClass traffic_
 // Flows of one class with the same result get the same answer from the FlowFilter.
 using DestinationFunction = std::function<size_t(const FlowKey& flow)>;
 
+// Decides which frames of a large TCP segment stay together as a run; see core/wire/run.h.
+struct RunPolicy {
+  // For the segment that is being read.
+  std::function<size_t(const FlowKey& flow, TrafficClass traffic_class)> get_max_count =
+      [](const FlowKey&, TrafficClass) { return 1; };
+  // Whether the switch can take a run now.
+  std::function<bool()> can_accept = [] { return true; };
+};
+
 // What a TAP host has sent and its link has yet to carry: the transmit queue of its NIC.
 //
 // ClassScheduler selects a class. A flow has that of its next frame, so it stays in order. Within a
@@ -56,6 +65,8 @@ class TapInputQueue {
   TapInputQueue& operator=(const TapInputQueue&) = delete;
   ~TapInputQueue() = default;
 
+  void SetRunPolicy(RunPolicy policy) { run_policy_ = std::move(policy); }
+
   [[nodiscard]] bool empty() const { return byte_count_ == 0 && held_fragments_.empty(); }
   // False if Pop would return nothing.
   [[nodiscard]] bool HasAcceptedFlow() const;
@@ -92,6 +103,7 @@ class TapInputQueue {
   std::optional<Bytes> Pop(TimePoint now, TimePoint link_time = kNever);
   // When the frame that Pop returned last was pushed; at first, the newest recovered frame.
   [[nodiscard]] TimePoint last_push_time() const { return last_push_time_; }
+  [[nodiscard]] size_t last_packet_count() const { return last_packet_count_; }
   [[nodiscard]] size_t last_queue_index() const { return last_queue_index_; }
   // Extends the timeout, to at most twice its length and until the queue is empty, by a time in
   // which the switch did not run. A stall that alone exceeds the timeout extends nothing.
@@ -152,9 +164,11 @@ class TapInputQueue {
     std::map<size_t, FlowList> suspended_flows;
   };
 
-  [[nodiscard]] size_t GetCharge(size_t frame_size) const;
+  [[nodiscard]] size_t GetCharge(size_t frame_size, size_t packet_count = 1) const;
   [[nodiscard]] bool IsAccepted(const Flow& flow) const {
-    return can_accept_flow_(flow.key, flow.traffic_class);
+    return can_accept_flow_(flow.key, flow.traffic_class) &&
+           (flow.entries.empty() || flow.entries.front()->packet_count == 1 ||
+            run_policy_.can_accept());
   }
   // The flow must not be suspended.
   FlowList& GetList(const Flow& flow) {
@@ -196,6 +210,7 @@ class TapInputQueue {
 
   Limits limits_;
   FlowFilter can_accept_flow_;
+  RunPolicy run_policy_;
   DestinationFunction get_destination_;
   const ClassPlan& classes_;
   size_t max_frame_count_;
@@ -226,6 +241,7 @@ class TapInputQueue {
   size_t byte_count_ = 0;
   TimePoint last_push_time_;
   size_t last_queue_index_ = 0;
+  size_t last_packet_count_ = 1;
   std::vector<uint8_t> marked_frame_;
 };
 

@@ -29,8 +29,8 @@ UnreadPacketLog::UnreadPacketLog(uint64_t inherited_count) : packet_count_(inher
 }
 
 void UnreadPacketLog::RecordWrite(std::span<const iovec> frames, size_t written_size) {
-  writes_.push_back({written_size + kMinWriteOverhead,
-                     static_cast<uint64_t>(std::ranges::count_if(frames, HasIpPacket))});
+  const size_t other_count = frames.size() - std::ranges::count_if(frames, HasIpPacket);
+  writes_.push_back({written_size + kMinWriteOverhead, CountPrefixedPackets(frames) - other_count});
   memory_size_ += writes_.back().memory_size;
   packet_count_ += writes_.back().packet_count;
 }

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/wire/data_record.h"
+#include "daemon/io/frame_segmenter.h"
 #include "daemon/io/poll_set.h"
 
 namespace suvi {
@@ -14,12 +15,17 @@ namespace {
 // Many times the largest record.
 constexpr size_t kInputCapacity = 1 << 20;
 
-// Returns nothing for a record without an IP packet.
-Bytes ExtractIpPacket(Bytes record) {
+template <typename Visitor>
+void ForEachIpPacket(Bytes record, Visitor visit) {
   const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);
-  if (!routed || !routed->is_data()) return {};
+  if (!routed || !routed->is_data()) return;
   const std::optional<DataRecord> data = ParseDataRecord(*routed);
-  return data ? data->ip_packet : Bytes();
+  if (!data || data->ip_packet.empty()) return;
+  std::vector<uint8_t> frame(kEthernetHeaderSize + data->ip_packet.size());
+  StoreInteger<uint16_t>(&frame[kEthernetHeaderSize - sizeof kIpv4EtherType], kIpv4EtherType);
+  std::ranges::copy(data->ip_packet, frame.begin() + kEthernetHeaderSize);
+  ForEachFrame(frame, data->header.packet_count,
+               [&](Bytes bytes) { visit(bytes.subspan(kEthernetHeaderSize)); });
 }
 
 }  // namespace
@@ -61,8 +67,10 @@ bool CaptureClient::ReadPackets(Duration timeout, const PacketHandler& handler) 
     missed_count_ += header.missed_count;
     has_final_header_ = header.is_final != 0;
     if (has_final_header_) break;
-    const Bytes packet = is_host_port_ ? record : ExtractIpPacket(record);
-    if (is_host_port_ || !packet.empty()) handler(Duration(header.unix_time_ns), packet);
+    const auto handle_packet = [&](Bytes packet) {
+      handler(Duration(header.unix_time_ns), packet);
+    };
+    is_host_port_ ? handle_packet(record) : ForEachIpPacket(record, handle_packet);
   }
   std::memmove(input_.data(), rest.data(), rest.size());
   input_size_ = rest.size();

@@ -8,6 +8,7 @@
 
 #include "core/config/settings_table.h"
 #include "core/routing/configured_graph.h"
+#include "core/wire/run.h"
 #include "management/topology/switch_labels.h"
 
 namespace suvi {
@@ -263,11 +264,31 @@ int ResolveSendGroupCount(const Topology& topology) {
       std::bit_floor(std::min<uint32_t>(topology.settings.send_groups, plane_count)));
 }
 
+uint32_t ResolveMaxRunPacketCount(const Topology& topology) {
+  // As long as the piece of an elephant.
+  constexpr Duration kMaxTransferTime = std::chrono::microseconds(50);
+  // Between machines, the loss of any of a run's many datagrams would lose all of it.
+  double size = IsDistributed(topology) ? 0 : kMaxRunSize;
+  for (const TopologyLink& link : topology.links) {
+    size = std::min(size, link.rate.GetBytesIn(kMaxTransferTime));
+  }
+  for (const TopologySwitch& node : topology.switches) {
+    for (const auto& port : node.host_ports) {
+      size = std::min(size, port.rate.GetBytesIn(kMaxTransferTime));
+    }
+  }
+  const uint32_t mtu = topology.settings.host_mtu;
+  return std::clamp<uint32_t>(
+      topology.settings.max_run_packets.value_or(static_cast<uint32_t>(size) / mtu), 1,
+      kMaxRunSize / mtu);
+}
+
 std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key) {
   const Duration round_trip = ComputeRoundTrip(topology);
   const Duration probe_round_trip = ComputeRecordRoundTrip(topology, /*record_size=*/0);
   const std::vector unit_costs(topology.links.size(), Duration(1));
   const auto diameter = static_cast<int>(ComputeWorstPathCost(topology, unit_costs).count());
+  const uint32_t max_run_packet_count = ResolveMaxRunPacketCount(topology);
   const SwitchLabels labels(topology);
   const std::vector<uint32_t> rack_list_hashes = HashRackLists(topology);
   std::vector<SwitchConfig> configs;
@@ -276,6 +297,7 @@ std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const Fabr
     configs.push_back(BuildSwitchConfig(topology, labels, id, key, round_trip));
     configs.back().probe_round_trip = probe_round_trip;
     configs.back().diameter = diameter;
+    if (configs.back().is_tor()) configs.back().max_run_packet_count = max_run_packet_count;
     configs.back().rack_list_hashes = rack_list_hashes;
   }
   const auto graph = std::make_shared<const ConfiguredGraph>(configs);

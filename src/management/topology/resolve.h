@@ -23,6 +23,8 @@ Settings ResolveIntervals(const Topology& topology, double cores_per_machine);
 // and the next require resolved topology.settings.
 Duration ComputeRoundTrip(const Topology& topology);
 
+// Returns SwitchConfig::max_run_packet_count.
+uint32_t ResolveMaxRunPacketCount(const Topology& topology);
 // Returns SwitchConfig::top_tier.
 int ComputeTopTier(const Topology& topology);
 // Returns SwitchConfig::send_group_count.

@@ -8,6 +8,7 @@
 #include "core/switch/segment_batching.h"
 #include "daemon/io/frame_coalescer.h"
 #include "daemon/io/frame_segmenter.h"
+#include "daemon/io/host_port_io.h"
 #include "daemon/socket_test_support.h"
 #include "offload_test_support.h"
 
@@ -32,10 +33,12 @@ struct Delivery {
 };
 
 // Every `failure_interval`-th write fails.
-Delivery DeliverFrames(std::vector<Frame> frames, size_t failure_interval = SIZE_MAX) {
+Delivery DeliverFrames(std::vector<Frame> frames, size_t failure_interval = SIZE_MAX,
+                       const std::vector<size_t>& packet_counts = {}) {
   std::vector<iovec> pending;
   for (Frame& frame : frames) {
     frame.insert(frame.begin(), kLengthPrefixSize, 0);
+    if (!packet_counts.empty()) frame[0] = packet_counts[pending.size()] - 1;
     pending.push_back({frame.data(), frame.size()});
   }
   Delivery delivery;
@@ -58,7 +61,7 @@ Delivery DeliverFrames(std::vector<Frame> frames, size_t failure_interval = SIZE
   FrameCoalescer coalescer(storage.Get());
   for (std::span rest(pending); !rest.empty();) {
     rest = rest.subspan(coalescer.WriteFrames(rest, write));
-    EXPECT_EQ(delivery.frames.size() + rest.size(), pending.size());
+    EXPECT_EQ(delivery.frames.size() + CountPrefixedPackets(rest), CountPrefixedPackets(pending));
   }
   return delivery;
 }
@@ -78,6 +81,33 @@ RC_GTEST_PROP(FrameSegmenterTest, CutsAsANicDoes, (uint16_t id, uint32_t sequenc
   const Frame buffer =
       BuildFrame({.sequence = sequence, .id = id, .payload_size = payload_size, .flags = flags});
   RC_ASSERT(CutFrames(MakeGsoHeader(gso_size), buffer) == expected);
+}
+
+RC_GTEST_PROP(FrameCoalescerTest, DeliversTheFramesOfAnySplitIntoRuns, (uint16_t id)) {
+  const auto gso_size = *rc::gen::inRange<size_t>(1, 3000);
+  const auto payload_size = *rc::gen::inRange<size_t>(1, std::min<size_t>(90 * gso_size, 65000));
+  const Frame buffer =
+      BuildFrame({.id = id, .payload_size = payload_size, .flags = kTcpAck | kTcpPush});
+  const FrameSegmenter segmenter(MakeGsoHeader(gso_size), buffer);
+  std::vector<Frame> frames;
+  std::vector<size_t> counts;
+  std::vector<Frame> captured_frames;
+  for (size_t index = 0; index < segmenter.frame_count(); index += counts.back()) {
+    const size_t max_count = std::min(segmenter.GetMaxRunCount(), segmenter.frame_count() - index);
+    const size_t count = counts.emplace_back(*rc::gen::inRange<size_t>(1, max_count + 1));
+    Frame& frame = frames.emplace_back(segmenter.GetFrameSize(index, count));
+    segmenter.CopyFrame(index, frame, count);
+    RC_ASSERT(count == 1 ||
+              TcpRun::Parse(Bytes(frame).subspan(kEthernetHeaderSize), count).has_value());
+    ForEachFrame(frame, count,
+                 [&](Bytes bytes) { captured_frames.emplace_back(bytes.begin(), bytes.end()); });
+  }
+  const std::vector<Frame> expected = CutFrames(MakeGsoHeader(gso_size), buffer);
+  RC_ASSERT(captured_frames == expected);
+  const Delivery delivery = DeliverFrames(frames, SIZE_MAX, counts);
+  RC_ASSERT(delivery.frames == expected);
+  RC_ASSERT(delivery.write_count == 1U);
+  RC_ASSERT(DeliverFrames(frames, 2, counts).frames == expected);
 }
 
 TEST(FrameSegmenterTest, CompletesAPartialChecksum) {

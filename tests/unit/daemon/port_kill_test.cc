@@ -294,6 +294,51 @@ TEST_F(PortKillTest, TapQueueReturnsEachFrameOnceAndInOrder) {
   EXPECT_EQ(storage_.counters.refused.GetTotal(), 0);
 }
 
+TEST_F(PortKillTest, TapQueueReturnsEachRunOnceAndInOrder) {
+  constexpr size_t kSegmentSize = 1000;
+  constexpr size_t kSegmentFrameCount = 30;
+  const VirtioHeader header = MakeGsoHeader(kSegmentSize);
+  const auto build_segment = [&](uint64_t index) {
+    return BuildFrame({.sequence = static_cast<uint32_t>(index * kSegmentFrameCount * kSegmentSize),
+                       .payload_size = kSegmentFrameCount * kSegmentSize});
+  };
+  const size_t read_size = build_segment(0).size();
+  const FlowFilter accept_flow = [](const FlowKey&, TrafficClass) { return true; };
+  const auto take_frames = [&](TapInputQueue& queue, size_t max_count) {
+    for (std::optional<Bytes> frame; max_count-- > 0 && (frame = queue.Pop({}));) {
+      if (LoadInteger<uint32_t>(&(*frame)[kTestTcpOffset + kTcpSequenceOffset]) !=
+          static_cast<uint32_t>(storage_.rx_frames() * kSegmentSize)) {
+        return false;
+      }
+      storage_.counters.host_ports[0].rx_frames.Add(queue.last_packet_count());
+    }
+    return true;
+  };
+  DoubleBuffer<TapInputCommit>& commit = storage_.port_commits().tap;
+  for (int kill_index = 0; kill_index < kKillCount && !HasFailure(); ++kill_index) {
+    RunAndKill(
+        [&] {
+          TapInputQueue queue(kTapLimits, accept_flow, storage_);
+          queue.SetRunPolicy(
+              {[&](const FlowKey&, TrafficClass) { return 1 + random_.DrawBelow(21); }});
+          while (take_frames(queue, random_.DrawBelow(12))) {
+            if (queue.GetBacklog(kUnpausedQueue) > kTapLimits.capacity / 2) continue;
+            const Frame segment = build_segment(commit.Get().read_totals.count);
+            queue.Push(header, ReadSegment(queue, segment, header), {});
+          }
+        },
+        [&] { return storage_.rx_frames(); }, [] {});
+    const TapInputCommit last = commit.Get();
+    const uint64_t read_count =
+        last.read_totals.count + (last.is_reading && last.read_header[0] == header.flags ? 1 : 0);
+    storage_.CommitTapReadTotals({read_count, read_count * read_size}, /*is_same_device=*/true);
+  }
+  TapInputQueue queue(kTapLimits, accept_flow, storage_);
+  ASSERT_TRUE(take_frames(queue, SIZE_MAX));
+  EXPECT_EQ(storage_.rx_frames(), commit.Get().read_totals.count * kSegmentFrameCount);
+  EXPECT_EQ(storage_.counters.refused.GetTotal(), 0);
+}
+
 TEST_F(PortKillTest, OnlyTheFramesOfOneTapWriteAreInDoubt) {
   std::array frames = {BuildFrame({}), BuildFrame({.sequence = 1000, .id = 1}),
                        BuildFrame({.port = 2}), BuildFrame({.port = 3})};

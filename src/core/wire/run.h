@@ -1,0 +1,67 @@
+// A run is consecutive packets of one TCP flow that cross the fabric as one record, with one
+// sequence and one custody record; see journal/tcp-runs.md. It has the form of the large segment
+// from which a NIC would cut them:
+//
+//   ip_header:20 tcp_header payloads... zeros...
+//
+// The IP header's size ends with the payloads. The field of the TCP checksum has the size of each
+// payload but the last. The zeros stand for the other packets' headers, so a run has as many bytes
+// as its packets, for every link, window and buffer. Their number accompanies the run.
+#pragma once
+
+#include <optional>
+
+#include "core/wire/ipv4.h"
+
+namespace suvi {
+
+// Two runs fit a datagram, and two a chunk of custody memory. A stream socket takes the frames of
+// one in a single write, so no run is ever delivered in part.
+inline constexpr size_t kMaxRunSize = 21 * size_t{1500};
+inline constexpr size_t kMaxRunPacketCount = 63;
+
+class TcpRun {
+ public:
+  static constexpr size_t kSegmentSizeOffset = kMinIpv4HeaderSize + 16;
+
+  // Reads the first 40 bytes.
+  explicit TcpRun(const uint8_t* bytes) : bytes_(bytes) {}
+
+  // Returns nothing unless `bytes` are a run of `packet_count` packets, and those are at least two.
+  static std::optional<TcpRun> Parse(Bytes bytes, size_t packet_count);
+
+  // Of both headers.
+  [[nodiscard]] size_t header_size() const {
+    return kMinIpv4HeaderSize + size_t{4} * (bytes_[kMinIpv4HeaderSize + 12] >> 4);
+  }
+  [[nodiscard]] size_t segment_size() const {
+    return LoadInteger<uint16_t>(bytes_ + kSegmentSizeOffset);
+  }
+  // Without the zeros.
+  [[nodiscard]] Bytes segment() const { return {bytes_, LoadInteger<uint16_t>(bytes_ + 2)}; }
+
+ private:
+  const uint8_t* bytes_;
+};
+
+// For an IP packet, or the segment of a run.
+inline size_t GetTotalPacketSize(Ipv4Packet packet, size_t packet_count) {
+  const Bytes bytes = packet.bytes();
+  return bytes.size() +
+         (packet_count == 1 ? 0 : (packet_count - 1) * TcpRun(bytes.data()).header_size());
+}
+
+// For an IP packet or a run of `size` bytes.
+inline size_t GetLargestPacketSize(const uint8_t* bytes, size_t size, size_t packet_count) {
+  return packet_count == 1 || size == 0
+             ? size
+             : TcpRun(bytes).header_size() + TcpRun(bytes).segment_size();
+}
+
+// A frame for a host follows a length prefix, whose first byte is the number of its run's packets
+// but one. The host never sees that.
+inline size_t GetPrefixedPacketCount(const void* prefix) {
+  return size_t{1} + *static_cast<const uint8_t*>(prefix);
+}
+
+}  // namespace suvi
