@@ -233,7 +233,7 @@ TEST_F(LinkQueueTest, BackloggedClassesGetTheirMinimumSharesAndTheHighestTheRest
 }
 
 TEST_F(LinkQueueTest, FullAndStandingBulkQueueNeitherDiscardsNorMarksNorDelaysAHigherClass) {
-  Push(limits_.transit_buffer + 1, {.flags_and_class = kTrainingClass | kBacklogFlag});
+  Push(limits_.transit_buffer + 1, {.flags_and_class = kDefaultClass | kBacklogFlag});
   Transmit(1, 2 * timeout_);
   Push(2, {.flags_and_class = kBulkClass});
   context.now += 2 * timeout_;
