@@ -54,6 +54,7 @@ def test_result_has_the_classes_and_largest_flows_of_another_program(fabric):
     assert completed.returncode == 0, completed.stderr
     summary = read_summary(fabric.directory / "result")
     assert [fault["action"] for fault in summary["faults"]] == ["cut"]
+    assert "delivery gap" not in completed.stderr
     assert summary["promises"]["order"] == summary["promises"]["accounting"] == "not_exercised"
     for rank, (name, packet_count) in enumerate([("bulk", 200), ("training", 100)]):
         flow = summary["largest_flows"][rank]

@@ -224,6 +224,8 @@ std::string DescribeFailovers(const Evidence& evidence, size_t invalid_wire_coun
     detail += fmt::format("; {} without the exemption of delay",
                           FormatPeriods(evidence, statistics.longest_without_exemption));
   }
+  // Only the hosts of a flow file measure it.
+  if (evidence.hosts.packets.received == 0) return detail;
   return detail + fmt::format("; longest delivery gap {:.1f} ms",
                               ToSeconds(evidence.hosts.longest_delivery_gap) * 1e3);
 }

@@ -193,8 +193,9 @@ void AddFabricRows(const Json& summary, std::vector<SummaryRow>& rows) {
         has_failover ? fmt::format("{:.1f} periods, {}", failover["max_periods"].get<double>(),
                                    FormatSeconds(failover["max_s"]))
                      : "-"},
-       {"Longest delivery gap",
-        has_failover ? FormatSeconds(failover["longest_delivery_gap_s"]) : "-"},
+       {"Longest delivery gap", has_failover && packets["received"] != 0
+                                    ? FormatSeconds(failover["longest_delivery_gap_s"])
+                                    : "-"},
        {"Offered load", format_load("offered_bps", has_flows)},
        {"Achieved load", format_load("achieved_bps", has_flows)},
        {"Other programs sent", format_load("other_sent_bps", has_other_load)},
