@@ -1,0 +1,42 @@
+# Training jobs, and classes in the traffic hosts
+
+## Problem
+
+The generators had one exchange for each step, a barrier after it, and no computing time. A real step is thousands of small exchanges, each of which waits only for its neighbors, on hosts that also write checkpoints.
+Flow files could not mark a flow, so nothing in the lab could show what classes gain.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| The job's form | Plain flows with `after`, from a *frontier* for each rank | A trace format with computing nodes: a second scheduler in the hosts, the bounds and the page |
+| Transfers within a server | No flow and no time; the frontiers join | Flows of one byte, which would cross the fabric |
+| A frontier's size | Only the latest flow between two hosts | All flows: in a ring through a server's ports, a rank that never sends would collect one for each exchange |
+| The load of a checkpoint | That of its writers' links, in a closed loop of 4 objects | The busiest resource, as elsewhere: with uneven racks the writers would be about 40% busy |
+| A notice's class | Its flow's DSCP, with a 5-tuple for each DSCP | One 5-tuple: the fabric keeps a flow in order across classes, so a bulk notice would hold a training one |
+| Pings, and events between machines | The DSCP of the run's highest class | The flow's: a starved class would look like a dead host |
+| Connections | One for each class, only if the run has several | Always four: an unmarked run would pay for descriptors that it never uses |
+
+A flow has one delay for all of its dependencies. Where a rank that is still computing also waits for a message, the computing time is therefore added after both. That can only lengthen a step. With instant transfers the
+schedule has exactly the bubble of 1F1B, which a test checks.
+
+A dependent flow starts when its predecessor's *sender* has the notice, so each exchange costs a whole round trip where MPI pays half. The job's bound has no latency, so with the benchmark's flows of a few packets a step alone takes 1.5 to 1.7 times its bound.
+
+## Measurements
+
+`bench/training_beside_storage.py` on `small`, **simulated**. Each figure is relative to the job with its RPCs alone.
+
+| Network model, seed 1 | Worst step | RPC p99 |
+|---|---|---|
+| Unmarked (6 steps in 2 s) | 12.9 | 9.2 |
+| Classes in the hosts and on the links only (the same) | 11.9 | 7.9 |
+| Also at admission and the egress, with a connection for each class (4 steps in 1 s) | 1.00 | 1.11 |
+
+So priority on links alone gains nothing: the wait is at the host ports.
+
+RESULTS
+
+**A wrong measure.** The first benchmark gave the unmarked run a median step of 0.99. One step had absorbed the whole checkpoint, and the others ran on an idle fabric. It now counts only the steps that start before the storage traffic ends.
+
+In 40 random runs with classes on small fabrics, most with a kill, cut, pause or loss, no promise failed and no job was below its bound. With a minimum share of 1% at 2 Mbit/s, bulk flows waited 42 s behind a training flow and completed.
+The 58-byte notice of one of them took 4.8 s, because a class must earn 4 KB before its turn.
