@@ -44,7 +44,7 @@ TEST_F(TrainingWorkload, EachParallelismSendsItsBytes) {
   double bytes = 0;
   for (const Flow& flow : flows.flows()) bytes += static_cast<double>(flow.size_bytes);
   constexpr double kLayerPassCount = 64 * 2 * 3 * 2;
-  const double step_bytes = kLayerPassCount * (6 * 12'000 + 2 * 12'000 * 3 / 4) +
+  const double step_bytes = kLayerPassCount * (6 * 12'000 + 2 * 9000) +
                             32 * 2 * 3 * 12'000 + 64 * 14 * 1000;
   EXPECT_NEAR(bytes, 2 * step_bytes, flows.size());
   EXPECT_EQ(flows.job_names().size(), 2);
