@@ -90,13 +90,11 @@ class TrafficHost::Implementation {
   }
 
   void HandleTimers(Duration now) {
-    const int previous_highest = GetHighestClass(sender_.ready_classes());
+    const bool was_idle = sender_.ready_classes() == 0;
     sender_.ActivateFlows(now);
-    // An idle link earns no credit, not even since a flow was due: the ToR serializes a frame
-    // from when it reads it, so the excess would stay queued there for as long as the flow lasts.
-    for (int index = GetHighestClass(sender_.ready_classes()); index < previous_highest; ++index) {
-      link_clocks_[index].AdvanceTo(TimePoint(now));
-    }
+      // An idle link earns no credit, not even since a flow was due: the ToR serializes a frame
+      // from when it reads it, so the excess would stay queued there for as long as the flow lasts.
+    if (was_idle && sender_.ready_classes() != 0) link_clock_.AdvanceTo(TimePoint(now));
     VisitClasses(sender_.ready_classes() & ~blocked_classes_,
                  [&](TrafficClass index) { blocked_times_[index] = now; });
     blocked_classes_ |= sender_.ready_classes();
@@ -121,7 +119,7 @@ class TrafficHost::Implementation {
     if (!is_connected_) return std::nullopt;
     MarkWritable(writable);
     candidates_ = GetWaitingClasses() & writable;
-    if (candidates_ == 0 || now < GetSendTime(candidates_)) return std::nullopt;
+    if (candidates_ == 0 || now < GetSendTime()) return std::nullopt;
     return IsArpNext() ? kDefaultClass : scheduler_.Select(candidates_);
   }
 
@@ -129,32 +127,24 @@ class TrafficHost::Implementation {
     size_t frame_size = 0;
     if (IsArpNext()) {
       must_announce_ = false;
-      frame_size =
-          context_.codec.WriteArp(index_, std::exchange(arp_request_, std::nullopt), buffer);
+      frame_size = context_.codec.WriteArp(index_, std::exchange(arp_request_, std::nullopt), buffer);
     } else {
       const TrafficClass traffic_class = scheduler_.Select(candidates_);
       frame_size = WritePacket(traffic_class, now, buffer);
-      scheduler_.Charge(traffic_class, frame_size, candidates_,
-                        context_.topology.classes.minimum_shares);
+      scheduler_.Charge(traffic_class, frame_size, candidates_, context_.topology.classes.minimum_shares);
     }
-    const auto transfer_time = link_rate_.GetExactTransferTime(static_cast<double>(frame_size));
-    for (SerializationClock& clock :
-         std::span(link_clocks_).subspan(GetHighestClass(candidates_))) {
-      clock.AdvanceTo(TimePoint(now - lead_time_));
-      clock.Append(transfer_time);
-    }
+    link_clock_.AdvanceTo(TimePoint(now - lead_time_));
+    link_clock_.Append(link_rate_.GetExactTransferTime(static_cast<double>(frame_size)));
     return frame_size;
   }
 
   [[nodiscard]] Duration GetDeadline(ClassSet writable) const {
     if (!is_connected_) writable = 0;
     Duration deadline = std::min({sender_.GetDeadline(), next_poll_time_, GetAbandonTime()});
-    if (const ClassSet candidates = GetWaitingClasses() & writable) {
-      deadline = std::min(deadline, GetSendTime(candidates));
-    }
+    if ((GetWaitingClasses() & writable) != 0) deadline = std::min(deadline, GetSendTime());
     // HandleTimers has yet to note that a class is blocked.
     if ((sender_.ready_classes() & ~writable & ~blocked_classes_) != 0) {
-      deadline = std::min(deadline, GetLinkFreeTime(kBulkClass) + context_.query_interval);
+      deadline = std::min(deadline, GetLinkFreeTime() + context_.query_interval);
     }
     return deadline;
   }
@@ -166,14 +156,6 @@ class TrafficHost::Implementation {
   // Times are rounded to whole nanoseconds, so a frame must be at the ToR this early to follow the
   // previous one without a gap.
   static constexpr Duration kMinLeadTime{2};
-
-  // Hosts connect before time zero.
-  static constexpr TimePoint kInitialLinkTime{Duration::min() / 2};
-
-  // Returns kTrafficClassCount for an empty set.
-  static int GetHighestClass(ClassSet classes) {
-    return std::countr_zero(classes | 1U << kTrafficClassCount);
-  }
 
   void CountArrival(Bytes frame) {
     ++totals_.received_packets;
@@ -198,13 +180,11 @@ class TrafficHost::Implementation {
     return sender_.ready_classes() & blocked_classes_;
   }
 
-  [[nodiscard]] Duration GetLinkFreeTime(int traffic_class) const {
-    return link_clocks_[traffic_class].end_time().time_since_epoch();
+  [[nodiscard]] Duration GetLinkFreeTime() const {
+    return link_clock_.end_time().time_since_epoch();
   }
   // The ToR reads once per batch interval, so the host runs that far ahead of its link.
-  [[nodiscard]] Duration GetSendTime(ClassSet candidates) const {
-    return GetLinkFreeTime(GetHighestClass(candidates)) - lead_time_;
-  }
+  [[nodiscard]] Duration GetSendTime() const { return GetLinkFreeTime() - lead_time_; }
 
   // A connected port that takes nothing may be backpressure, as long as any data still arrives or
   // its ToR holds packets.
@@ -309,11 +289,8 @@ class TrafficHost::Implementation {
   // Among which SelectClass has last chosen.
   ClassSet candidates_ = 0;
   std::optional<ArpRequest> arp_request_;
-  // When the frames written so far will have crossed the link, without those of lower classes that
-  // were written while this class had none: the ToR lets it pass what they left in their sockets.
-  PerClass<SerializationClock> link_clocks_ = {
-      SerializationClock(kInitialLinkTime), SerializationClock(kInitialLinkTime),
-      SerializationClock(kInitialLinkTime), SerializationClock(kInitialLinkTime)};
+  // When the frames written so far will have crossed the link. Hosts connect before time zero.
+  SerializationClock link_clock_{TimePoint(Duration::min() / 2)};
   PerClass<Duration> blocked_times_ = {};
   Duration next_poll_time_ = Duration::max();
   // When a late packet or a query last showed that data waits for this host.

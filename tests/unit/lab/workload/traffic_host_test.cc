@@ -69,8 +69,6 @@ TEST(TrafficHost, AHigherClassGoesFirstAndLeavesTheMinimumShare) {
               0.1 + 1000 / 0.98 * kFrameSeconds + kRoundTripSeconds, 3 * kToleranceSeconds);
   EXPECT_NEAR(ToSeconds(records.senders[0].finish), 11000 * kFrameSeconds + kRoundTripSeconds,
               kToleranceSeconds);
-  // It does not wait for the bulk frames that the host wrote ahead of its link.
-  EXPECT_EQ(records.senders[1].first_send, milliseconds(100));
   // In the bin from 150 ms on, the higher class is offered the whole link.
   ASSERT_EQ(records.pair_loads.size(), 2);
   EXPECT_EQ(records.pair_loads[0].offered_bytes[3], 0);
