@@ -42,6 +42,8 @@ class AdmissionLedger {
     // The part of `size` that was accepted since the last scan, modulo 2^32.
     uint32_t unscanned_size;
     bool is_congested;
+    // It has exceeded a short flow's size since it was last empty.
+    bool is_long;
   };
 
   explicit AdmissionLedger(SwitchContext& context)
@@ -308,7 +310,7 @@ class AdmissionLedger {
   // threshold that ends it is much lower.
   void UpdateCongestion(const Port& port, const Buffer& buffer, Account& account) const {
     if (account.size == 0) {
-      account.is_congested = false;
+      account.is_congested = account.is_long = false;
     } else if (account.held_size == 0) {
       const size_t eighths = account.is_congested ? 4 : 7;
       account.is_congested =

@@ -45,6 +45,7 @@ void IngressChannel::Enqueue(Packet* packet) {
   packet->queue_time = context_.now;
   Account& account = accounts_[packet->source_port];
   AdmissionLedger::ChargeAccount(account, *packet);
+  account.is_long |= account.size > SenderQueue::kBurstQuanta * context_.limits.host_mtu;
   if (const size_t size = GetMaxHeldSize(account))
     ledger_.Hold(packet->source_port, traffic_class_, account, is_stalled(), size);
   if (class_order_ == nullptr || class_order_->TryActivate(packet)) return PushPacket(packet);
@@ -95,14 +96,14 @@ void IngressChannel::HandleBlockedSend() {
 }
 
 // A short flow must not wait until the egress port has served the channel's elephants, so a small
-// account may use the channel's whole share of the egress buffer.
+// account may use the channel's whole share of the egress buffer. The end of a long flow may not:
+// all senders of an incast reach theirs together.
 bool IngressChannel::HasGrant() const {
   const SwitchLimits& limits = context_.limits;
   return sent_count_ < grant_ ||
          (sent_count_ < static_cast<size_t>(reported_grant_ * limits.max_grant_scale) &&
           std::ranges::any_of(accounts_, [&](const Account& account) {
-            return account.queued_count > 0 &&
-                   account.size <= SenderQueue::kBurstQuanta * limits.host_mtu;
+            return account.queued_count > 0 && !account.is_long;
           }));
 }
 
