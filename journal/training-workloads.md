@@ -24,9 +24,9 @@ A dependent flow starts when its predecessor's *sender* has the notice, so each 
 
 ## Measurements
 
-`bench/training_beside_storage.py` on `small`, **simulated**. Each figure is relative to the job with its RPCs alone.
+`bench/training_beside_storage.py` on `small`. Each figure is relative to the job with its RPCs alone.
 
-| Network model, seed 1 | Worst step | RPC p99 |
+| Simulated, network model, seed 1 | Worst step | RPC p99 |
 |---|---|---|
 | Unmarked (6 steps in 2 s) | 12.9 | 9.2 |
 | Classes in the hosts and on the links only (the same) | 11.9 | 7.9 |
@@ -34,7 +34,21 @@ A dependent flow starts when its predecessor's *sender* has the notice, so each 
 
 So priority on links alone gains nothing: the wait is at the host ports.
 
-RESULTS
+| Seeds 21 to 23, least to greatest | Median step | Worst step | RPC p99 | End of all work / unmarked | Unmarked: median step |
+|---|---|---|---|---|---|
+| Target | 1.10 | 1.25 | 2 | 1.05 | |
+| Simulated, network model | 1.01 to 1.07 | 1.03 to 1.09 | 1.06 to 1.15 | 0.81 to 0.87 | 4.0 to 5.1 |
+| Simulated, machine model | 1.10 to **1.12** | 1.13 to 1.18 | 1.17 to 1.21 | 0.77 to 0.83 | 3.5 to 4.6 |
+| Real, 32 quiet cores, `--duration 2` | 1.10 to **1.18** | **1.27 to 1.30** | 0.87 to 1.36 | 0.84 to 0.87 | 4.4 to 9.5 |
+| Real, 4 shared cores, 10 Mbit/s, `--duration 4` | **1.17 to 1.26** | **1.40 to 1.50** | 1.73 to 1.85 | 0.70 to 0.80 | 2.9 to 3.5 |
+
+What remains is added to each exchange. In the last setup a training flow takes 23 ms alone and 26 to 28 ms beside storage: 0.8 ms more until its last send, 1.3 to 2.3 ms more for that packet, and 0.8 to 1.9 ms more for the notice. Those runs had no priority inversion.
+The cause is not established. Two guesses failed:
+
+| Guess | Test | Result |
+|---|---|---|
+| A host has written one batch of bulk frames ahead, and paces training behind them | A clock for each class, commit 5e077224 | Machine model, 4 seeds: 467 ms for a step, against 466. Real: 0.8 ms less until the last send, but no step gain beyond the noise. Removed |
+| Links are committed to bulk frames one batch ahead | `batch_interval=125us` instead of 500us, machine model | The median rises to 1.16 to 1.20, because the job alone gains more |
 
 **A wrong measure.** The first benchmark gave the unmarked run a median step of 0.99. One step had absorbed the whole checkpoint, and the others ran on an idle fabric. It now counts only the steps that start before the storage traffic ends.
 
