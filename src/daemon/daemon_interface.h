@@ -72,8 +72,9 @@ inline constexpr off_t kSuccessorLockOffset = 1;
 
 // File names within the run directory. Sockets are named by number, so that their names are short.
 // The bytes of a ConfiguredGraph, which all switches map. It is replaced, and never changed.
-// `up` holds an exclusive flock on it while it spawns switches, which wait for that. Otherwise the
-// first ones would flood the links of the last ones as down, and then as removed.
+// `up` holds an exclusive flock on it until all its switches have their control sockets, and they
+// wait for that. Otherwise the first ones would flood the links of the last ones as removed, and
+// take the CPU time that those need to start.
 inline constexpr const char* kGraphFileName = "fabric.graph";
 
 inline std::string GetConfigFileName(const std::string& switch_name) {

@@ -1,7 +1,5 @@
 // The switch process. daemon_interface.h describes its command line.
-#include <fcntl.h>
 #include <sodium.h>
-#include <sys/file.h>
 #include <sys/prctl.h>
 
 #include <csignal>
@@ -36,12 +34,6 @@ std::shared_ptr<const ConfiguredGraph> LoadConfiguredGraph() try {
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s is not used: %s\n", kGraphFileName, error.what());
   return nullptr;
-}
-
-// See kGraphFileName.
-void WaitForOtherSwitches() {
-  const FileDescriptor file(open(kGraphFileName, O_RDONLY | O_CLOEXEC));
-  TEMP_FAILURE_RETRY(flock(file.get(), LOCK_SH));
 }
 
 // `successor_config_file` is null unless the process takes over a running switch.
@@ -91,7 +83,6 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   RecordFaultSignals(state.process_commits());
   state.Reconfigure(config);
   state.counters().version_number.Set(GetVersionNumber());
-  if (!is_successor) WaitForOtherSwitches();
   try {
     SwitchDriver driver(config, state, custody_file.get(), std::move(inherited_state));
     if (is_successor) FinishTakeOver(lock_file);

@@ -1,6 +1,8 @@
 #include "daemon/switch_driver.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -27,6 +29,13 @@ uint64_t DrawSeed() {
   return std::uniform_int_distribution<uint64_t>()(device);
 }
 
+// See kGraphFileName. Returns the time at which the wait has ended.
+TimePoint WaitForOtherSwitches() {
+  const FileDescriptor file(open(kGraphFileName, O_RDONLY | O_CLOEXEC));
+  TEMP_FAILURE_RETRY(flock(file.get(), LOCK_SH));
+  return GetMonotonicTime();
+}
+
 }  // namespace
 
 SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state,
@@ -38,7 +47,7 @@ SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state,
                  RecoveryClock(config, state, HasTapRecords(config))),
       hosts_(OpenHostPorts(inherited_state)),
       control_(GetControlSocketName(config.label)),
-      core_(config, state, *this, DrawSeed(), GetMonotonicTime(),
+      core_(config, state, *this, DrawSeed(), WaitForOtherSwitches(),
             {.memory = custody_memory,
              .write_progress = state.process_commits().GetWriteProgress(),
              .connections = inherited_state.connections.empty()

@@ -140,6 +140,7 @@ void Ingress::ResumeDeferredRequests(RackId rack) {
 
 void Ingress::HandleRouteChange(RackId rack) {
   const Rack& path = paths_[rack];
+  if (path.channel_count == 0) return;
   if (path.is_trusted() && router_.GetRouteStatus(rack) == RouteStatus::kTrusted &&
       router_.GetIncarnation(rack) == path.advertised_incarnation) {
     return;

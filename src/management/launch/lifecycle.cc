@@ -137,11 +137,15 @@ std::vector<SwitchConfig> ConfigureSwitches(Topology& topology,
   return configs;
 }
 
+// See kGraphFileName.
+FileDescriptor LockGraphFile(const fs::path& directory) {
+  const fs::path path = directory / kGraphFileName;
+  FileDescriptor file(CheckSystemCall(open(path.c_str(), O_RDONLY | O_CLOEXEC), path.c_str()));
+  CheckSystemCall(flock(file.get(), LOCK_EX | LOCK_NB), path.c_str());
+  return file;
+}
+
 void SpawnSwitches(const Fabric& fabric, const StartOptions& options) {
-  const fs::path graph_path = fabric.directory() / kGraphFileName;
-  const FileDescriptor barrier(
-      CheckSystemCall(open(graph_path.c_str(), O_RDONLY | O_CLOEXEC), graph_path.c_str()));
-  CheckSystemCall(flock(barrier.get(), LOCK_EX | LOCK_NB), graph_path.c_str());
   const std::vector<SwitchId>& switches = fabric.local_switches();
   RunOnThreads(
       CountStartThreads(switches.size()), switches.size(),
@@ -220,8 +224,11 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
     }
     WaitForHolders(directory);
     if (options.on_created) options.on_created(directory);
+    FileDescriptor barrier = LockGraphFile(directory);
     SpawnSwitches(fabric, options);
     lock.Release();
+    WaitForSockets(fabric, options);
+    barrier = {};
     WaitUntilReady(fabric, options);
     return fabric;
   } catch (...) {

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "core/config/values.h"
 #include "core/link/link_terms.h"
+#include "daemon/daemon_interface.h"
 #include "management/launch/wait_until.h"
 
 namespace suvi {
@@ -18,6 +19,11 @@ constexpr std::chrono::seconds kMismatchTimeout{5};
 
 // Returns what keeps the switch from being ready, or nothing.
 using ProblemFinder = std::string (*)(const Fabric&, SwitchId);
+
+std::string FindSocketProblem(const Fabric& fabric, SwitchId id) {
+  const auto path = fabric.directory() / GetControlSocketName(fabric.labels().GetLabel(id));
+  return std::filesystem::exists(path) ? "" : "has not started";
+}
 
 std::string FindStartProblem(const Fabric& fabric, SwitchId id) {
   return fabric.GetSharedState(id).counters().start_count.Get() == 0 ? "has not started" : "";
@@ -95,8 +101,12 @@ std::string FindReadinessProblem(const Fabric& fabric, SwitchId id) {
   return counters.is_in_restart_fallback.Get() != 0 ? "is still in restart fallback" : "";
 }
 
+void WaitForSockets(const Fabric& fabric, const StartOptions& options) {
+  WaitForSwitches(fabric, options, "opening sockets", kSocketTimeout, FindSocketProblem);
+}
+
 void WaitUntilReady(const Fabric& fabric, const StartOptions& options) {
-  WaitForSwitches(fabric, options, "opening sockets", kSocketTimeout, FindStartProblem);
+  WaitForSwitches(fabric, options, "starting switches", kSocketTimeout, FindStartProblem);
   if (options.ready_timeout) {
     WaitForSwitches(fabric, options, "learning routes", *options.ready_timeout,
                     FindReadinessProblem);

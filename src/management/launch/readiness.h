@@ -12,4 +12,7 @@ void WaitUntilReady(const Fabric& fabric, const StartOptions& options);
 // Returns a phrase such as "has no link to agg-0-0"; empty if the running switch is ready.
 std::string FindReadinessProblem(const Fabric& fabric, SwitchId id);
 
+// Waits until each local switch of a new fabric has opened its sockets. Throws as WaitUntilReady.
+void WaitForSockets(const Fabric& fabric, const StartOptions& options);
+
 }  // namespace suvi
