@@ -6,4 +6,5 @@
   A query has its flow's 5-tuple, so its waits moved the inferred arrival to the end of the flow, and hid the notice's.
 - **Fix**: the notice carries the time at which the last packet arrived, in its unused 31 bits, and `flows.csv` has it as `delivered_s`. Before that time only the data's waits count, and after it only the notice's, or else the query's. The inference is gone.
 - **Rejected**: a flag for queries in the sample, which needs the switch to know the hosts' packets; and the time of the first query, which would have left the inference in place for all other flows.
+- **Effect**: the test passed 10 of 10 runs. `bench/cause_accuracy.py` confirms 98.3% of the named faults, and names 76% of the slowed flows'; it was 98.6% and 79% before this and the changes to the transport, which were not measured apart.
 - **Tests**: the test above, and `TheNoticeAndTheAnswerToAQueryCarryTheDeliveryTime`.
