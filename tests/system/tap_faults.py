@@ -12,7 +12,7 @@ from pathlib import Path
 from harness import Fabric, wait_until
 
 # The handles of the qdiscs for protocols other than TCP and ICMP; see tap_queue_layout.h.
-HASHED_QUEUE_PARENTS = [f"1:{index + 1:x}" for index in range(6, 24)]
+HASHED_QUEUE_PARENTS = [f"5500:{index + 1:x}" for index in range(6, 24)]
 
 
 def kill_holders(fabric: Fabric) -> None:

@@ -106,7 +106,7 @@ def test_every_datagram_of_a_forwarded_flood_is_counted(make_fabric, ttl, source
         with start_python(outside, FLOOD_SENDER, address, ttl, source):
             pass
     # The ping has used the first queue.
-    assert (list_used_queues(get_namespace(fabric, 0)) == ["1:1"]) == is_unpaused
+    assert (list_used_queues(get_namespace(fabric, 0)) == ["5500:1"]) == is_unpaused
 
     def count_datagrams():
         tor = fabric.query("stats")["switches"][0]

@@ -186,7 +186,7 @@ def test_qdiscs_return_after_the_host_has_deleted_them(fabric: Fabric,
     # A ToR that is killed as it restores them leaves only the root.
     subprocess.run(["tc", "-netns", namespace, "-batch", "-"], check=True, text=True,
                    input="qdisc delete dev eth0 root\n"
-                   + "qdisc add dev eth0 root handle 1: mq\n" * is_interrupted)
+                   + "qdisc add dev eth0 root handle 5500: mq\n" * is_interrupted)
     if is_interrupted:
         fabric.run("fault", "restart", "tor-0-0")
     wait_until(lambda: qdiscs == {parent: qdisc["options"]
@@ -293,3 +293,12 @@ def test_lowest_descriptor_limit_for_tap_ports_permits_a_handover(make_fabric) -
     _, address = add_namespaces(fabric, 0, 1)
     fabric.run("restart", "tor-0-0")
     ping(fabric, 0, address)
+
+
+@pytest.mark.parametrize("handle", ["1:", "7:", "10:"])
+def test_host_can_replace_the_qdiscs_with_a_usual_handle(fabric: Fabric, handle: str) -> None:
+    _, address = add_namespaces(fabric, 0, 1)
+    subprocess.run(["tc", "-netns", get_namespace(fabric, 0), "qdisc", "replace", "dev", "eth0",
+                    "root", "handle", handle, "htb"], check=True)
+    ping(fabric, 0, address)
+    assert read_qdiscs(get_namespace(fabric, 0))["root"]["kind"] == "htb"

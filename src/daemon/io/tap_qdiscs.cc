@@ -20,7 +20,9 @@ constexpr uint32_t kFifoLength = 65536;
 // A bucket drops a packet that exceeds its burst. The time makes up for a timer that fires late.
 constexpr double kMinBurstSize = 66 << 10;
 constexpr Duration kBurstTime = std::chrono::milliseconds(2);
-constexpr uint32_t kRootHandle = 1 << 16;
+// A host can replace the root only with a handle that no qdisc has, so these avoid the usual ones.
+// The queues' qdiscs have the following major numbers.
+constexpr uint32_t kRootHandle = 0x5500 << 16;
 constexpr uint16_t kReplaceFlags = NLM_F_CREATE | NLM_F_REPLACE | NLM_F_ACK;
 
 using QdiscKind = std::array<char, 8>;
@@ -30,7 +32,7 @@ tcmsg AddressQueue(const TapQdiscs& qdiscs, size_t index) {
     return {.tcm_ifindex = qdiscs.device_index, .tcm_handle = kRootHandle, .tcm_parent = TC_H_ROOT};
   }
   return {.tcm_ifindex = qdiscs.device_index,
-          .tcm_handle = static_cast<uint32_t>(kRootHandle * (2 + index)),
+          .tcm_handle = static_cast<uint32_t>(kRootHandle + ((1 + index) << 16)),
           .tcm_parent = static_cast<uint32_t>(kRootHandle + 1 + index)};
 }
 
