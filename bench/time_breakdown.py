@@ -104,11 +104,13 @@ def print_job(recorder: Recorder, result: Result, job: FlowRow, floor_us: float)
     testbed, start_s = recorder.testbed, job["start_s"]
     flows = [flow for flow in result.flows if flow["job"] == job["name"]]
     finish_times: dict[int, float] = defaultdict(float)
+    send_times: dict[int, float] = defaultdict(float)
     byte_counts: dict[int, int] = defaultdict(int)
     for flow in flows:
         source, destination = (int(flow[key]) // testbed.hosts_per_rack
                                for key in ("src_host", "dst_host"))
         finish_times[source] = max(finish_times[source], float(flow["finish_s"]) - start_s)
+        send_times[source] = max(send_times[source], float(flow["last_send_s"]) - start_s)
         for rack in (source, destination):
             byte_counts[rack] += int(flow["size_bytes"])
     racks = sorted(finish_times, key=finish_times.__getitem__)
@@ -120,19 +122,21 @@ def print_job(recorder: Recorder, result: Result, job: FlowRow, floor_us: float)
     times = [get_completion_time(flow) for flow in flows]
     print(f"{job['name']}: {last_s:.2f} s; bounds: links {job['lower_bound_s']:.2f}, CPU "
           f"{cpu_bound_s:.2f}; racks 50/90/100%: {half_s:.2f}/{most_s:.2f}/{last_s:.2f}; flows "
-          f"p50/p99: {statistics.median(times):.3f}/{compute_p99(times):.3f}")
+          f"p50/p99: {statistics.median(times):.3f}/{compute_p99(times):.3f}; resent "
+          f"{result.summary['switches']['retransmitted_byte_share']:.2%}")
     first, last = recorder.find_sample(start_s), recorder.find_sample(start_s + most_s)
     if first is last:
         return
     print(" ", describe_states(first, last))
     groups = racks[:tail_index], racks[tail_index:]
     measures = {"MB": lambda rack: byte_counts[rack] / 1e6,
+                "s after last send": lambda rack: finish_times[rack] - send_times[rack],
                 "ToR running %": lambda rack: 100 * get_share(first, last,
                                                               testbed.switch_names[rack], 0),
                 "ToR waiting %": lambda rack: 100 * get_share(first, last,
                                                               testbed.switch_names[rack], 1)}
     print("  others/last tenth:", ", ".join(
-        f"{name} " + "/".join(f"{statistics.mean(map(measure, group)):.1f}" for group in groups)
+        f"{name} " + "/".join(f"{statistics.mean(map(measure, group)):.2f}" for group in groups)
         for name, measure in measures.items()))
 
 
