@@ -1,43 +1,54 @@
 #pragma once
 
+#include <array>
+#include <memory>
+#include <utility>
 #include <vector>
 
 #include "base/traffic_class.h"
 
 namespace suvi {
 
-// An array for each class, which takes memory only from the first use of that class.
+// An array for each class, which takes memory only for the chunks that have been used. A ToR has
+// an element for each host of the fabric, and usually needs few of them.
 template <typename T>
 class ClassTable {
  public:
-  explicit ClassTable(size_t size) : size_(size) { rows_[kDefaultClass].resize(size); }
+  explicit ClassTable(size_t size) : size_(size), chunks_((size + kChunkSize - 1) / kChunkSize) {}
 
   [[nodiscard]] size_t size() const { return size_; }
 
   // The reference stays valid.
   T& GetElement(TrafficClass traffic_class, size_t index) {
-    std::vector<T>& row = rows_[traffic_class];
-    if (row.empty()) [[unlikely]] {
-      row.resize(size_);
+    std::unique_ptr<Chunk>& chunk = chunks_[index / kChunkSize][traffic_class];
+    if (chunk == nullptr) [[unlikely]] {
+      chunk = std::make_unique<Chunk>();
     }
-    return row[index];
+    return (*chunk)[index % kChunkSize];
   }
 
-  // Visits the element with `index` of each class that is in use, by priority.
+  // Visits the elements with `index` by priority. Both skip some that have never been used.
   template <typename Visitor>
   void ForEachClass(size_t index, Visitor visit) {
-    for (std::vector<T>& row : rows_) {
-      if (!row.empty()) visit(row[index]);
+    for (const std::unique_ptr<Chunk>& chunk : chunks_[index / kChunkSize]) {
+      if (chunk != nullptr) visit((*chunk)[index % kChunkSize]);
     }
   }
   template <typename Visitor>
   void ForEachElement(Visitor visit) const {
-    for (const std::vector<T>& row : rows_) std::ranges::for_each(row, visit);
+    for (const auto& class_chunks : chunks_) {
+      for (const std::unique_ptr<Chunk>& chunk : class_chunks) {
+        if (chunk != nullptr) std::ranges::for_each(std::as_const(*chunk), visit);
+      }
+    }
   }
 
  private:
+  static constexpr size_t kChunkSize = 128;
+  using Chunk = std::array<T, kChunkSize>;
+
   size_t size_;
-  PerClass<std::vector<T>> rows_;
+  std::vector<PerClass<std::unique_ptr<Chunk>>> chunks_;
 };
 
 }  // namespace suvi
