@@ -22,6 +22,7 @@ constexpr auto kAssignments = std::to_array<std::string_view>({
     "elephant_threshold=0",
     "elephant_threshold=inf",
     "elephant_flowlet_packets=255",
+    "max_run_packets=63",
     "share_gain=1",
     "host_mtu=9216",
     "underlay_mtu=576",
