@@ -21,7 +21,7 @@ A ToR queues its own data of a class up to what that class can send in the batch
 
 ## Fair queuing among all channels lost
 
-It was built first, in commit "Schedule each link by class, and fairly among channels", since a fair scheduler is the textbook answer. All figures are **simulated**, from the tests named, with one seed each.
+It was built first, in commit 4f92ad39, since a fair scheduler is the textbook answer. All figures are **simulated**, from the tests named, with one seed each.
 
 | Flows of the fair queue | Oversubscribed all-to-all / bound; copies resent | Short step / bound | Slowest short flow into an incast |
 |---|---|---|---|
