@@ -11,10 +11,12 @@ namespace suvi {
 // Slots are not initialized.
 class SlotMemory {
  public:
-  SlotMemory(size_t slot_count, size_t slot_size)
+  static constexpr size_t kMaxHeapSize = 512 << 10;
+
+  SlotMemory(size_t slot_count, size_t slot_size, size_t max_heap_size = kMaxHeapSize)
       : heap_(MemoryMap::CreateOnHeap(
             slot_size * std::min({slot_count, kMaxHeapSlotCount,
-                                  kMaxHeapSize / std::max<size_t>(slot_size, 1)}),
+                                  max_heap_size / std::max<size_t>(slot_size, 1)}),
             /*is_zeroed=*/false)),
         overflow_(
             MemoryMap::CreateAnonymous(std::max<size_t>(slot_count * slot_size - heap_size(), 1))) {
@@ -38,7 +40,6 @@ class SlotMemory {
  private:
   // More than the packets of one batch on the reference preset.
   static constexpr size_t kMaxHeapSlotCount = 512;
-  static constexpr size_t kMaxHeapSize = 512 << 10;
 
   static size_t GetDistance(const MemoryMap& map, const void* address) {
     return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(map.bytes().data());

@@ -197,7 +197,7 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
   RecordInputEnds();
   // Datagrams come first, because their acknowledgments free ingress buffer space.
   links_.ReceiveDatagrams(
-      now,
+      now, core_.arena(),
       [this](PortIndex port, Bytes datagram, TimePoint arrival_time) {
         core_.HandleDatagram(port, datagram, arrival_time);
       },

@@ -31,7 +31,7 @@ class DeferredRecords {
   [[nodiscard]] bool Push(RoutedRecord record, TimePoint due_time, PacketPool& pool) {
     if (heap_.size() == SwitchLimits::kDeferredBuffer) return false;
     if (record.is_data()) last_due_times_[GetOrderKey(record)] = due_time;
-    heap_.push_back({due_time, push_count_++, pool.CopyRecord(record.bytes())});
+    heap_.push_back({due_time, push_count_++, pool.RetainOrCopyRecord(record.bytes())});
     std::ranges::push_heap(heap_, std::greater());
     return true;
   }

@@ -85,6 +85,8 @@ void EmulatedSwitch::BeginBatch(TimePoint now, std::optional<Duration> wake_dela
                          });
 }
 
+ReceiveArena& EmulatedSwitch::arena() { return parts_->core.arena(); }
+
 void EmulatedSwitch::HandleDatagram(PortIndex port, Bytes datagram, TimePoint arrival_time) {
   Parts& parts = *parts_;
   parts.scheduler.RecordTransfer(datagram.size());

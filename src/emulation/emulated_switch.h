@@ -11,6 +11,7 @@
 
 namespace suvi {
 
+class ReceiveArena;
 class RouteTable;
 struct ProxyDrains;
 struct HeartbeatState;
@@ -44,6 +45,8 @@ class EmulatedSwitch {
   void BeginBatch(TimePoint now, std::optional<Duration> wake_delay);
   [[nodiscard]] BatchScheduler& scheduler();
 
+  // See SwitchCore::arena.
+  [[nodiscard]] ReceiveArena& arena();
   // Takes one datagram that reached this machine at `arrival_time`, which must not precede its
   // sending. The driver has checked that it came from the neighbor on `port`. Bytes 2 and 3 of
   // every datagram hold that port, big-endian.

@@ -13,6 +13,16 @@ size_t GetMaxSlotCount(const SwitchContext& context) {
              PacketPool::GetSlotSize({.size_class = GetSizeClass(0)});
 }
 
+// A record that meets no queue leaves within this many batch intervals, also at its last ToR.
+size_t GetArenaSize(const SwitchConfig& config) {
+  constexpr int kRetainedIntervalCount = 4;
+  double size = 0;
+  for (const PortConfig& port : config.ports) {
+    size += port.rate.GetBytesIn(kRetainedIntervalCount * config.batch_interval());
+  }
+  return static_cast<size_t>(size);
+}
+
 }  // namespace
 
 SwitchContext::SwitchContext(SwitchConfig switch_config, SwitchCounters& switch_counters,
@@ -31,7 +41,8 @@ SwitchContext::SwitchContext(SwitchConfig switch_config, SwitchCounters& switch_
                                     DrawIncarnation(random), process_start_time)
                               : nullptr),
       pool(limits.packet_pool_capacity, limits.max_record_size + kMaxAddedSize + sizeof(SwitchId),
-           custody ? &custody->slots() : nullptr, custody ? GetMaxSlotCount(*this) : 0),
+           custody ? &custody->slots() : nullptr, custody ? GetMaxSlotCount(*this) : 0,
+           GetArenaSize(config)),
       incarnation(custody ? custody->header().identity.incarnation : DrawIncarnation(random)),
       start_time(process_start_time) {}
 

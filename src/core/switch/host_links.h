@@ -9,7 +9,7 @@ class HostLinks {
  public:
   virtual ~HostLinks() = default;
 
-  // Returns false if a record for this rack is due. Otherwise the wire copies it to `pool`, and
+  // Returns false if a record for this rack is due. Otherwise the wire keeps it in `pool`, and
   // later passes that packet to SwitchCore::HandleDeferredRecords.
   virtual bool DeferRecord(RoutedRecord record, TimePoint ready_time, PacketPool& pool) = 0;
 

@@ -17,6 +17,8 @@ class SwitchCore : private LinkListener {
 
   // The scheduler allowed no batch before `earliest_time`.
   void BeginBatch(TimePoint now, TimePoint earliest_time);
+  // A datagram that is received into it costs no copy. HandleDatagram then changes its bytes.
+  [[nodiscard]] ReceiveArena& arena() { return context_.pool.arena(); }
   // The wire delivered the datagram `wait` before the batch began.
   void HandleDatagram(PortIndex port, Bytes datagram, Duration wait);
   // Takes back a record that LinkPorts::HoldRecord has held. Returns false if it is malformed.

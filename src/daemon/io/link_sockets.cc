@@ -186,10 +186,6 @@ LinkSockets::LinkSockets(const SwitchConfig& config,
   for (const PortConfig& port : config.ports) {
     neighbor_addresses_.push_back(ToSocketAddress(port.neighbor_endpoint));
   }
-  for (size_t index = 0; index < kReceiveSlotCount; ++index) {
-    slots_[index].buffer = {&receive_memory_.bytes()[index * kReceiveSlotSize], kReceiveSlotSize};
-    ResetMessage(index);
-  }
   OpenSockets(max_buffer_size);
   if (config.arp_retry_interval > Duration::zero() && HasRemoteNeighbor(config))
     carrier_watch_.emplace(config);
@@ -254,7 +250,8 @@ bool LinkSockets::HasInput() const {
                      [](const Socket& socket) { return socket.events != 0; });
 }
 
-void LinkSockets::ReceiveDatagrams(TimePoint now, const DatagramHandler& handler,
+void LinkSockets::ReceiveDatagrams(TimePoint now, ReceiveArena& arena,
+                                   const DatagramHandler& handler,
                                    const ProgressHandler& on_progress) {
   // In this order, a stall between the two readings makes datagrams seem older, so none is skipped.
   const Duration elapsed = GetMonotonicTime() - now;
@@ -262,15 +259,20 @@ void LinkSockets::ReceiveDatagrams(TimePoint now, const DatagramHandler& handler
   // The sockets take turns, so that records of one age arrive together.
   for (size_t call = 0; call < max_receive_call_count_ && HasInput(); ++call) {
     for (Socket& socket : std::span(sockets_).first(1 + receive_socket_count_)) {
-      if (socket.events != 0 && !ReadSocket(socket, now, unix_now, handler, on_progress))
+      if (socket.events != 0 && !ReadSocket(socket, now, unix_now, arena, handler, on_progress))
         socket.events = 0;
     }
   }
   previous_receive_time_ = now;
 }
 
-bool LinkSockets::ReadSocket(Socket& socket, TimePoint now, Duration unix_now,
+bool LinkSockets::ReadSocket(Socket& socket, TimePoint now, Duration unix_now, ReceiveArena& arena,
                              const DatagramHandler& handler, const ProgressHandler& on_progress) {
+  for (size_t index = 0; index < kReceiveSlotCount; ++index) {
+    const MutableBytes buffer = arena.GetBuffer(index);
+    slots_[index].buffer = {buffer.data(), buffer.size()};
+    messages_[index].msg_hdr = MakeReceiveMessage(slots_[index]);
+  }
   const int count =
       recvmmsg(socket.descriptor.get(), messages_.data(), kReceiveSlotCount, 0, nullptr);
   const TimePoint read_time = std::max(now, GetMonotonicTime());
@@ -296,7 +298,6 @@ bool LinkSockets::ReadSocket(Socket& socket, TimePoint now, Duration unix_now,
       DispatchDatagram(datagram, slots_[index].source, arrival_time, handler);
       rest = rest.subspan(datagram.size());
     } while (!rest.empty());
-    ResetMessage(index);
   }
   if (count < static_cast<int>(kReceiveSlotCount)) return false;
   // Datagrams that arrive during the batch can wait for the next one. A timestamp in the future

@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/memory_map.h"
+#include "base/receive_arena.h"
 #include "base/switch_counters.h"
 #include "base/system_time.h"
 #include "core/config/switch_config.h"
@@ -53,7 +53,7 @@ class LinkSockets {
   // Passes every neighbor's datagram that arrived before `now` to `handler`. The poll set must have
   // been polled at or after `now`. `on_progress` gets the time of each receive call.
   void ReceiveDatagrams(
-      TimePoint now, const DatagramHandler& handler,
+      TimePoint now, ReceiveArena& arena, const DatagramHandler& handler,
       const ProgressHandler& on_progress = [](TimePoint) {});
   // Datagrams that the kernel refuses, or that have no carrier, are counted and lost, as on a wire.
   // `is_link_up` confirms the next hop's ARP entry. Otherwise the kernel's periodic check can fall
@@ -68,9 +68,7 @@ class LinkSockets {
   void SendHeartbeats(PortIndex port, Bytes datagrams);
 
  private:
-  // Few enough that the buffers stay in the cache and small in resident memory.
-  static constexpr size_t kReceiveSlotCount = 2;
-  static constexpr size_t kReceiveSlotSize = 65536;
+  static constexpr size_t kReceiveSlotCount = ReceiveArena::kSlotCount;
 
   struct Socket {
     FileDescriptor descriptor;
@@ -88,10 +86,9 @@ class LinkSockets {
 
   void OpenSockets(int max_buffer_size);
   static msghdr MakeReceiveMessage(ReceiveSlot& slot);
-  void ResetMessage(size_t index) { messages_[index].msg_hdr = MakeReceiveMessage(slots_[index]); }
   // Makes one receive call. Returns true if more datagrams from before `now` may be waiting.
-  bool ReadSocket(Socket& socket, TimePoint now, Duration unix_now, const DatagramHandler& handler,
-                  const ProgressHandler& on_progress);
+  bool ReadSocket(Socket& socket, TimePoint now, Duration unix_now, ReceiveArena& arena,
+                  const DatagramHandler& handler, const ProgressHandler& on_progress);
   [[nodiscard]] std::optional<PortIndex> FindPort(Bytes datagram, const sockaddr_in& source) const;
   void DispatchDatagram(Bytes datagram, const sockaddr_in& source, TimePoint arrival_time,
                         const DatagramHandler& handler);
@@ -114,7 +111,6 @@ class LinkSockets {
   TimePoint previous_receive_time_;
 
   std::array<uint8_t, 1024> probe_buffer_{};
-  MemoryMap receive_memory_ = MemoryMap::CreateOnHeap(kReceiveSlotCount * kReceiveSlotSize);
   std::array<ReceiveSlot, kReceiveSlotCount> slots_{};
   std::array<mmsghdr, kReceiveSlotCount> messages_{};
 };

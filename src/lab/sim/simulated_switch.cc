@@ -5,6 +5,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/receive_arena.h"
 #include "core/custody/custody_layout.h"
 #include "core/runtime/switch_limits.h"
 #include "core/wire/ipv4.h"
@@ -382,8 +383,11 @@ void SimulatedSwitch::ReadDatagrams() {
         {train.port, train.arrival_time, !train.is_impaired && !IsHello(train.bytes)});
     const TimePoint time =
         train.arrival_time - GetElapsedWireDelay(model_, shared_state_, train.port) + clock_offset_;
-    train.ForEachDatagram(
-        [&](Bytes datagram) { core_->HandleDatagram(train.port, datagram, time); });
+    train.ForEachDatagram([&](Bytes datagram) {
+      const MutableBytes buffer = core_->arena().GetBuffer(0).first(datagram.size());
+      std::ranges::copy(datagram, buffer.begin());
+      core_->HandleDatagram(train.port, buffer, time);
+    });
     ++work_.datagram_transfers;
     work_.bytes += train.bytes.size();
   }

@@ -64,16 +64,18 @@ struct TestSwitch {
     PollSet poll_set;
     links.AddToPoll(poll_set);
     while (poll_set.Wait(milliseconds(50))) {
-      links.ReceiveDatagrams(GetMonotonicTime(), [&](PortIndex port, Bytes bytes, TimePoint time) {
-        datagrams[port].emplace_back(bytes.begin(), bytes.end());
-        last_arrival_time = time;
-      });
+      links.ReceiveDatagrams(GetMonotonicTime(), arena,
+                             [&](PortIndex port, Bytes bytes, TimePoint time) {
+                               datagrams[port].emplace_back(bytes.begin(), bytes.end());
+                               last_arrival_time = time;
+                             });
     }
     return datagrams;
   }
 
   SwitchConfig config;
   ReasonCounters<IgnoreReason> ignored;
+  ReceiveArena arena;
   LinkSockets links;
   TimePoint last_arrival_time;
 };
@@ -359,7 +361,8 @@ void ExpectOneBatchReadsAllEarlierDatagrams(LinkSockets::UnixClock clock) {
   receiver.links.AddToPoll(poll_set);
   ASSERT_TRUE(poll_set.Wait(Duration::zero()));
   size_t received_count = 0;
-  receiver.links.ReceiveDatagrams(now, [&](PortIndex, Bytes, TimePoint) { ++received_count; });
+  receiver.links.ReceiveDatagrams(now, receiver.arena,
+                                  [&](PortIndex, Bytes, TimePoint) { ++received_count; });
   EXPECT_EQ(received_count, kDatagramCount);
 }
 

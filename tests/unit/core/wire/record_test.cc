@@ -56,6 +56,38 @@ TEST(DataRecordTest, BacklogIsScheduledOneClassLowerAndKeepsItsChannelClass) {
   EXPECT_TRUE(parsed.is_backlog);
 }
 
+TEST(DataRecordTest, SpareLabelsTakeVisitedSwitchesInPlaceAndGiveWayToAPlan) {
+  std::vector<uint8_t> buffer;
+  const Bytes bytes =
+      BuildDataRecord({.ingress_incarnation = 5, .sequence = 1, .base = 1}, 40, buffer);
+  uint8_t* data = &buffer[bytes.data() - buffer.data()];
+  const size_t size = AddSpareLabels(data, bytes.size(), 3);
+  EXPECT_EQ(AddSpareLabels(data, size, 3), size);
+  ASSERT_EQ(AppendVisited(data, size, 700), size);
+  const RoutedRecord record = RoutedRecord::Parse({data, size}).value();
+  EXPECT_EQ(GetRecordSize(record.bytes()), size);
+  EXPECT_EQ(record.spare_count(), 2);
+  EXPECT_EQ(record.source_rack(), 3);
+  EXPECT_EQ(record.GetVisited(record.visited_count() - 1), 700);
+  EXPECT_EQ(ParseDataRecord(record).value().ip_packet.size(), 40);
+
+  const size_t planned_size = WritePlanned(data, size, std::array<SwitchLabel, 1>{800});
+  const RoutedRecord planned = RoutedRecord::Parse({data, planned_size}).value();
+  EXPECT_EQ(planned.spare_count(), 0);
+  EXPECT_EQ(planned.visited_count(), 3);
+  EXPECT_EQ(planned.GetPlanned(0), 800);
+  EXPECT_EQ(ParseDataRecord(planned).value().ip_packet.size(), 40);
+}
+
+TEST(DataRecordTest, RejectsSpareLabelsThatOverlapTheHeader) {
+  std::vector<uint8_t> buffer;
+  const Bytes bytes =
+      BuildDataRecord({.ingress_incarnation = 5, .sequence = 1, .base = 1}, 0, buffer);
+  buffer[bytes.data() - buffer.data() + kClassOffset] += 15 * kSpareUnit;
+  EXPECT_FALSE(RoutedRecord::Parse(bytes));
+  EXPECT_FALSE(RoutedRecord::Parse(bytes.first(kRoutedHeaderSize)));
+}
+
 TEST(DataRecordTest, RejectsSequenceBeyondWindow) {
   std::vector<uint8_t> buffer;
   const DataHeader header{.ingress_incarnation = 5, .sequence = 1 + kSequenceWindow, .base = 1};

@@ -1,0 +1,62 @@
+#include "base/receive_arena.h"
+
+#include "base/prefetch.h"
+
+namespace suvi {
+namespace {
+
+// A larger arena would exceed the cache by far, and a copy then costs little beside the misses.
+constexpr size_t kMaxChunkCount = 32;
+// On the heap; see SlotMemory.
+constexpr size_t kHeapChunkCount = 3;
+
+}  // namespace
+
+ReceiveArena::ReceiveArena(size_t retained_size)
+    : reference_counts_(
+          std::min(2 * kSlotCount + retained_size / (kChunkSize - kBufferSize), kMaxChunkCount)),
+      free_count_(reference_counts_.size()),
+      memory_(reference_counts_.size(), kChunkSize, kHeapChunkCount * kChunkSize) {
+  for (Slot& slot : slots_) OpenChunk(slot);
+}
+
+void ReceiveArena::OpenChunk(Slot& slot) {
+  --free_count_;
+  slot.chunk = chunks_.Allocate();
+  slot.chunk_data = memory_.GetAddress(slot.chunk * kChunkSize);
+  slot.used_size = 0;
+  reference_counts_[slot.chunk] = 1;
+  used_end_ = std::max<size_t>(used_end_, slot.chunk + 1);
+  resident_end_ = std::max(resident_end_, used_end_);
+}
+
+MutableBytes ReceiveArena::GetBuffer(size_t slot_index) {
+  Slot& slot = slots_[slot_index];
+  const bool is_unused = reference_counts_[slot.chunk] == 1;
+  if (slot.used_size > 0 && (is_unused || slot.used_size + kBufferSize > kChunkSize)) {
+    // A slot that has retained anything has a reserved chunk.
+    Release(slot.chunk);
+    ++free_count_;
+    OpenChunk(slot);
+    slot.can_retain = false;
+  }
+  if (!slot.can_retain && free_count_ > 0) {
+    --free_count_;
+    slot.can_retain = true;
+  }
+  // The kernel copies fastest to the start of a cache line.
+  slot.used_size = (slot.used_size + kCacheLineSize - 1) / kCacheLineSize * kCacheLineSize;
+  return {slot.chunk_data + slot.used_size, kBufferSize};
+}
+
+void ReceiveArena::EndUsageInterval() {
+  previous_used_end_ = used_end_;
+  chunks_.ForEachBelow(reference_counts_.size(), [&](size_t chunk) { used_end_ = chunk + 1; });
+}
+
+void ReceiveArena::ReleaseUnusedMemory() {
+  if (resident_end_ > std::max(used_end_, previous_used_end_))
+    memory_.ReleaseFrom(--resident_end_ * kChunkSize);
+}
+
+}  // namespace suvi
