@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace suvi {
+namespace {
+
+// The kernel's fixed cost for each piece is that of copying several hundred bytes here; see
+// journal/switch-cost.md.
+constexpr size_t kMaxCopiedSize = 256;
+
+}  // namespace
 
 DatagramWriter::DatagramWriter(SwitchContext& context, LinkPorts& ports)
     : context_(context), ports_(ports) {}
@@ -30,7 +37,7 @@ void DatagramWriter::AddRecord(Bytes record) {
     if (piece_count_ + 2 > pieces_.size()) SendBatch();
     if (datagram_room_ == 0) StartDatagram(rest.size() == record.size() ? 0 : rest.size());
     const size_t size = std::min(rest.size(), datagram_room_);
-    AddPiece(rest.first(size));
+    AddPayload(size <= kMaxCopiedSize ? CopyPiece(rest.first(size)) : rest.first(size));
     rest = rest.subspan(size);
   }
 }
@@ -54,14 +61,28 @@ void DatagramWriter::StartDatagram(size_t continuation_size) {
                           header.data());
   ++datagram_count_;
   datagram_room_ = datagram_size_;
-  AddPiece(Bytes(header).first(protector_->header_size()));
+  pieces_[piece_count_++] = {header.data(), 0};
+  ExtendPiece(protector_->header_size());
 }
 
-void DatagramWriter::AddPiece(Bytes piece) {
-  pieces_[piece_count_++] = {const_cast<uint8_t*>(piece.data()), piece.size()};
-  datagram_room_ -= piece.size();
-  batch_size_ += piece.size();
-  byte_count_ += piece.size();
+inline Bytes DatagramWriter::CopyPiece(Bytes piece) {
+  uint8_t* copy = copied_bytes_.bytes().data() + copied_size_;
+  copied_size_ += piece.size();
+  return {copy, std::ranges::copy(piece, copy).out};
+}
+
+inline void DatagramWriter::AddPayload(Bytes piece) {
+  const iovec& last = pieces_[piece_count_ - 1];
+  if (static_cast<const uint8_t*>(last.iov_base) + last.iov_len != piece.data())
+    pieces_[piece_count_++] = {const_cast<uint8_t*>(piece.data()), 0};
+  ExtendPiece(piece.size());
+}
+
+inline void DatagramWriter::ExtendPiece(size_t size) {
+  pieces_[piece_count_ - 1].iov_len += size;
+  datagram_room_ -= size;
+  batch_size_ += size;
+  byte_count_ += size;
 }
 
 uint64_t DatagramWriter::GetSequence(size_t index, size_t repetition) const {
@@ -91,6 +112,7 @@ void DatagramWriter::SendBatch() {
   datagram_room_ = 0;
   header_count_ = 0;
   piece_count_ = 0;
+  copied_size_ = 0;
 }
 
 DatagramBatch DatagramWriter::ProtectBatch(const DatagramBatch& batch, size_t repetition) {

@@ -7,8 +7,8 @@
 namespace suvi {
 
 // Packs records into datagrams that fit the underlay, and splits a record that crosses a datagram's
-// end. Only datagrams to another machine are copied. One writer serves all links of a switch, one
-// at a time.
+// end. Only small records, and datagrams to another machine, are copied. One writer serves all
+// links of a switch, one at a time.
 class DatagramWriter {
  public:
   DatagramWriter(SwitchContext& context, LinkPorts& ports);
@@ -33,7 +33,11 @@ class DatagramWriter {
 
  private:
   void StartDatagram(size_t continuation_size);
-  void AddPiece(Bytes piece);
+  // The copy is valid until the batch is sent, and follows the previous one.
+  Bytes CopyPiece(Bytes piece);
+  // Joins `piece` to the last one if they are adjacent.
+  void AddPayload(Bytes piece);
+  void ExtendPiece(size_t size);
   void SendBatch();
   // Of the batch's datagram `index`, in its first transmission if `repetition` is zero.
   [[nodiscard]] uint64_t GetSequence(size_t index, size_t repetition) const;
@@ -61,6 +65,8 @@ class DatagramWriter {
   size_t header_count_ = 0;
   size_t piece_count_ = 0;
   PacketQueue gathered_packets_;
+  MemoryMap copied_bytes_ = MemoryMap::CreateOnHeap(DatagramBatch::kMaxSize, /*is_zeroed=*/false);
+  size_t copied_size_ = 0;
   std::array<std::array<uint8_t, kSealedHeaderSize>, DatagramBatch::kMaxDatagramCount> headers_{};
   std::array<uint16_t, DatagramBatch::kMaxDatagramCount> continuation_sizes_{};
   std::array<iovec, DatagramBatch::kMaxPieceCount> pieces_{};

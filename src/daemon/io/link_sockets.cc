@@ -139,7 +139,7 @@ std::optional<size_t> SendSegmented(int udp_socket, sockaddr_in& destination,
                                     const DatagramBatch& batch, int flags) {
   const auto segment_size = static_cast<uint16_t>(batch.datagram_size);
   alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(segment_size))> storage{};
-  msghdr message = MakeMessage(destination, JoinSmallPieces(batch.pieces));
+  msghdr message = MakeMessage(destination, batch.pieces);
   message.msg_control = storage.data();
   message.msg_controllen = storage.size();
   cmsghdr* control = CMSG_FIRSTHDR(&message);
@@ -406,8 +406,7 @@ void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch, bool
     const bool is_probe =
         batch.is_deferrable && batch.size <= probe_buffer_.size() && batch.size > kPortIndexOffset;
     const iovec probe = is_probe ? CopyAndMarkProbe(batch, probe_buffer_) : iovec{};
-    const msghdr message =
-        MakeMessage(destination, is_probe ? std::span(&probe, 1) : JoinSmallPieces(batch.pieces));
+    const msghdr message = MakeMessage(destination, is_probe ? std::span(&probe, 1) : batch.pieces);
     if (sendmsg(udp_socket, &message, flags) >= 0) return;
     sent_count = 0;
   } else if (config_.settings.udp_offload) {
