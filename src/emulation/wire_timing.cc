@@ -73,27 +73,24 @@ void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
   const ExactDuration duration = GetLinkRate(port).GetExactTransferTime(packet.output_size);
   const RoutedRecord record(packet.output());
   const RecordType type = record.type();
-  const size_t priority = GetPriority(record);
+  // Acknowledgments go first. RecordLinkOutput reserves their time together with the headers'.
+  if (type == RecordType::kAck) {
+    return WriteWireStamp(packet.output(),
+                          packet.ready_time + std::chrono::ceil<Duration>(duration) - now_);
+  }
+  const std::span times = std::span(link.finish_times).subspan(GetPriority(record));
   // A request for an acknowledgment must not overtake the copies that it asks about.
-  const TimePoint ready_time =
-      type == RecordType::kAckRequest
-          ? std::max(packet.ready_time, link.finish_times.back() > link.finish_times[priority]
-                                            ? link.finish_times[priority]
-                                            : link.schedule.end_time())
-          : packet.ready_time;
+  const TimePoint ready_time = type == RecordType::kAckRequest
+                                   ? std::max(packet.ready_time, times.front())
+                                   : packet.ready_time;
   TimePoint finish_time = link.schedule.Reserve(ready_time, duration);
   link.scheduled_size += packet.output_size;
   // The reservation of a record that has priority only delays later ones.
-  if (type == RecordType::kAck) {
-    finish_time = ready_time + std::chrono::ceil<Duration>(duration);
-  } else {
-    const std::span times = link.finish_times;
-    if (times.back() > times[priority] && !config_.is_driver_ideal) {
-      finish_time = std::min(finish_time, std::max(ready_time, times[priority]) +
-                                              std::chrono::ceil<Duration>(duration));
-    }
-    for (TimePoint& time : times.subspan(priority)) time = std::max(time, finish_time);
+  if (times.back() > times.front() && !config_.is_driver_ideal) {
+    finish_time = std::min(
+        finish_time, std::max(ready_time, times.front()) + std::chrono::ceil<Duration>(duration));
   }
+  for (TimePoint& time : times) time = std::max(time, finish_time);
   if (type == RecordType::kData) link.shaper.MarkInUse();
   WriteWireStamp(packet.output(), finish_time - now_);
 }

@@ -39,7 +39,7 @@ class WireTiming {
   [[nodiscard]] double GetLinkBudget(PortIndex port) const { return links_[port].shaper.budget(); }
   // Reserves wire time for the routed record in `packet`, and writes its wire stamp.
   void ScheduleRecord(PortIndex port, Packet& packet);
-  // `byte_count` includes the scheduled records, and the headers and probes around them.
+  // `byte_count` includes the data records and requests, and what lies around them.
   void RecordLinkOutput(PortIndex port, size_t byte_count);
 
   // Whether a received record must wait in HoldRecord before the switch may route it.
