@@ -23,6 +23,14 @@ class NeighborIndex {
       if (nodes_[entry - 1].label == label) ports.Insert(entry - 1);
     }
   }
+  // Whether one of `ports` leads to the switch `label`.
+  [[nodiscard]] bool IsBehind(SwitchLabel label, const PortSet& ports) const {
+    for (size_t entry = buckets_[label % buckets_.size()]; entry != 0;
+         entry = nodes_[entry - 1].next_entry) {
+      if (nodes_[entry - 1].label == label && ports.contains(entry - 1)) return true;
+    }
+    return false;
+  }
 
  private:
   struct Node {
