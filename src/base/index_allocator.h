@@ -48,7 +48,7 @@ class IndexAllocator {
   }
 
   // Marks `word` as full, and returns the first word that is not, which it adds if necessary.
-  size_t SkipFullWord(size_t word) {
+  [[gnu::noinline]] size_t SkipFullWord(size_t word) {
     size_t group = word / kWordSize;
     full_words_[group] |= GetBit(word);
     while (group < full_words_.size() && full_words_[group] == UINT64_MAX) ++group;

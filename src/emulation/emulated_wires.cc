@@ -24,10 +24,11 @@ EmulatedWires::EmulatedWires(const SwitchConfig& config, SharedState state, Swit
 
 void EmulatedWires::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits& limits) {
   now_ = now;
-  is_capturing_ = output_.IsCapturing();
+  observes_routed_records_ = output_.IsCapturing();
   recorder_.BeginBatch(now);
   waits_.BeginBatch(now);
   timing_.BeginBatch(now, elapsed, limits);
+  hold_time_ = timing_.GetHoldTime();
 }
 
 bool EmulatedWires::DeferRecord(RoutedRecord record, TimePoint ready_time, PacketPool& pool) {
@@ -39,12 +40,10 @@ bool EmulatedWires::DeferRecord(RoutedRecord record, TimePoint ready_time, Packe
   return true;
 }
 
-bool EmulatedWires::HoldRecord(PortIndex port, Bytes record, TimePoint ready_time) {
-  if (!timing_.MustHoldRecord(ready_time)) return false;
+void EmulatedWires::HoldRecord(PortIndex port, Bytes record, TimePoint ready_time) {
   if (!timing_.HoldRecord(port, record, ready_time)) {
     state_.counters().ignored_datagrams[IgnoreReason::kWireOverflow].Add();
   }
-  return true;
 }
 
 PortStatus EmulatedWires::GetPortStatus(PortIndex port) const {
@@ -60,7 +59,7 @@ Duration EmulatedWires::GetBatchingWait(PortIndex port, Duration round_trip, boo
   return wait;
 }
 
-void EmulatedWires::ScheduleRecord(PortIndex port, Packet& packet) {
+[[gnu::flatten]] void EmulatedWires::ScheduleRecord(PortIndex port, Packet& packet) {
   timing_.ScheduleRecord(port, packet);
   if (RoutedRecord(packet.output()).is_data()) CountDataRecord(port, packet);
 }
@@ -78,7 +77,7 @@ void EmulatedWires::CountDataRecord(PortIndex port, const Packet& packet) {
 }
 
 void EmulatedWires::ObserveRecord(PortIndex port, bool is_outgoing, Bytes record) {
-  if (is_capturing_) output_.CaptureRecord(port, is_outgoing, record);
+  if (observes_routed_records_) output_.CaptureRecord(port, is_outgoing, record);
   if (GetRecordType(record) != RecordType::kProbe) return;
   const std::optional<Probe> probe = ParseProbe(record);
   if (!probe) return;

@@ -30,7 +30,7 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
   [[nodiscard]] Duration GetBatchingWait(PortIndex port, Duration round_trip,
                                          bool is_probe_due) override;
   void ScheduleRecord(PortIndex port, Packet& packet) override;
-  bool HoldRecord(PortIndex port, Bytes record, TimePoint ready_time) override;
+  void HoldRecord(PortIndex port, Bytes record, TimePoint ready_time) override;
   void ObserveRecord(PortIndex port, bool is_outgoing, Bytes record) override;
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
 
@@ -43,14 +43,13 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
 
  private:
   void CountDataRecord(PortIndex port, const Packet& packet);
-  void SampleHeader(const Packet& packet, RoutedRecord record);
+  [[gnu::noinline]] void SampleHeader(const Packet& packet, RoutedRecord record);
   void SendWithLoss(PortIndex port, const DatagramBatch& batch, double loss_fraction);
 
   const SwitchConfig& config_;
   SharedState state_;
   SwitchOutput& output_;
   SwitchScheduler& scheduler_;
-  bool is_capturing_ = false;
   Random random_;
   TimePoint now_;
   WireTiming timing_;

@@ -70,7 +70,7 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits&
 
 void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
   LinkOutput& link = links_[port];
-  const ExactDuration duration = GetLinkRate(port).GetExactTransferTime(packet.output_size);
+  const ExactDuration duration = link.rate.GetExactTransferTime(packet.output_size);
   const RoutedRecord record(packet.output());
   const RecordType type = record.type();
   // Acknowledgments go first. RecordLinkOutput reserves their time together with the headers'.

@@ -42,10 +42,8 @@ class WireTiming {
   // `byte_count` includes the data records and requests, and what lies around them.
   void RecordLinkOutput(PortIndex port, size_t byte_count);
 
-  // Whether a received record must wait in HoldRecord before the switch may route it.
-  [[nodiscard]] bool MustHoldRecord(TimePoint ready_time) const {
-    return ready_time > now_ + max_lead_time_;
-  }
+  // A received record with a later ready time must wait in HoldRecord before it may be routed.
+  [[nodiscard]] TimePoint GetHoldTime() const { return now_ + max_lead_time_; }
   // Returns false, and discards the record, if too many are held.
   [[nodiscard]] bool HoldRecord(PortIndex port, Bytes record, TimePoint ready_time) {
     return held_records_.Push(port, record, ready_time - max_lead_time_);

@@ -23,7 +23,7 @@ class HopSelector {
   HopChoice SelectFirstHop(MutableBytes record, PortSet candidates, PathTiming timing,
                            std::optional<PortIndex> lost_port);
   // For a record that is stamped already.
-  HopChoice SelectNextHop(RoutedRecord record, PortSet candidates);
+  [[gnu::noinline]] HopChoice SelectNextHop(RoutedRecord record, PortSet candidates);
   // Prepares for one of the two calls above.
   void PrefetchState(RackId rack, uint32_t flow_hash) const;
 

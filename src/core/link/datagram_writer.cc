@@ -3,13 +3,6 @@
 #include <algorithm>
 
 namespace suvi {
-namespace {
-
-// The kernel's fixed cost for each piece is that of copying several hundred bytes here; see
-// journal/switch-cost.md.
-constexpr size_t kMaxCopiedSize = 256;
-
-}  // namespace
 
 DatagramWriter::DatagramWriter(SwitchContext& context, LinkPorts& ports)
     : context_(context), ports_(ports) {}
@@ -26,27 +19,20 @@ void DatagramWriter::Begin(PortIndex port, uint64_t next_sequence, size_t datagr
   next_sequence_ = next_sequence;
   largest_datagram_size_ = 0;
   byte_count_ = 0;
+  sent_byte_count_ = 0;
   datagram_count_ = 0;
 }
 
-void DatagramWriter::AddRecord(Bytes record) {
-  ports_.ObserveRecord(port_, /*is_outgoing=*/true, record);
+void DatagramWriter::SplitRecord(Bytes record) {
   // A split costs the receiver a copy, so the last datagram of a batch ends early instead.
   if (header_count_ == max_header_count_ && record.size() > datagram_room_) SendBatch();
   for (Bytes rest = record; !rest.empty();) {
     if (piece_count_ + 2 > pieces_.size()) SendBatch();
     if (datagram_room_ == 0) StartDatagram(rest.size() == record.size() ? 0 : rest.size());
     const size_t size = std::min(rest.size(), datagram_room_);
-    AddPayload(size <= kMaxCopiedSize ? CopyPiece(rest.first(size)) : rest.first(size));
+    AddPayload(rest.first(size));
     rest = rest.subspan(size);
   }
-}
-
-void DatagramWriter::AddPacket(Packet* packet) {
-  is_deferrable_ = false;
-  ports_.ScheduleRecord(port_, *packet);
-  AddRecord(packet->output());
-  gathered_packets_.PushBack(packet);
 }
 
 void DatagramWriter::Finish() {
@@ -61,28 +47,10 @@ void DatagramWriter::StartDatagram(size_t continuation_size) {
                           header.data());
   ++datagram_count_;
   datagram_room_ = datagram_size_;
-  pieces_[piece_count_++] = {header.data(), 0};
-  ExtendPiece(protector_->header_size());
-}
-
-inline Bytes DatagramWriter::CopyPiece(Bytes piece) {
-  uint8_t* copy = copied_bytes_.bytes().data() + copied_size_;
-  copied_size_ += piece.size();
-  return {copy, std::ranges::copy(piece, copy).out};
-}
-
-inline void DatagramWriter::AddPayload(Bytes piece) {
-  const iovec& last = pieces_[piece_count_ - 1];
-  if (static_cast<const uint8_t*>(last.iov_base) + last.iov_len != piece.data())
-    pieces_[piece_count_++] = {const_cast<uint8_t*>(piece.data()), 0};
-  ExtendPiece(piece.size());
-}
-
-inline void DatagramWriter::ExtendPiece(size_t size) {
-  pieces_[piece_count_ - 1].iov_len += size;
-  datagram_room_ -= size;
-  batch_size_ += size;
-  byte_count_ += size;
+  pieces_[piece_count_++] = {header.data(), protector_->header_size()};
+  datagram_room_ -= protector_->header_size();
+  byte_count_ += protector_->header_size();
+  piece_end_ = nullptr;
 }
 
 uint64_t DatagramWriter::GetSequence(size_t index, size_t repetition) const {
@@ -97,8 +65,9 @@ void DatagramWriter::WriteRepeatedHeaders(size_t repetition) {
   }
 }
 
-void DatagramWriter::SendBatch() {
-  const DatagramBatch batch{std::span(pieces_).first(piece_count_), batch_size_, datagram_size_,
+[[gnu::flatten]] void DatagramWriter::SendBatch() {
+  const size_t batch_size = byte_count_ - std::exchange(sent_byte_count_, byte_count_);
+  const DatagramBatch batch{std::span(pieces_).first(piece_count_), batch_size, datagram_size_,
                             is_deferrable_};
   for (size_t repetition = 0; repetition < transmission_count_; ++repetition) {
     if (repetition > 0) WriteRepeatedHeaders(repetition);
@@ -106,9 +75,8 @@ void DatagramWriter::SendBatch() {
                                     ? batch
                                     : ProtectBatch(batch, repetition));
   }
-  largest_datagram_size_ = std::max(largest_datagram_size_, std::min(batch_size_, datagram_size_));
+  largest_datagram_size_ = std::max(largest_datagram_size_, std::min(batch_size, datagram_size_));
   gathered_packets_.Drain([&](Packet* packet) { context_.pool.Release(packet); });
-  batch_size_ = 0;
   datagram_room_ = 0;
   header_count_ = 0;
   piece_count_ = 0;

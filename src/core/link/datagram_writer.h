@@ -21,9 +21,20 @@ class DatagramWriter {
   // before the first record.
   void SetTransmissionCount(int count) { transmission_count_ = count; }
   // `record` must stay valid until Finish.
-  void AddRecord(Bytes record);
+  void AddRecord(Bytes record) {
+    if (ports_.IsObserved(record)) ports_.ObserveRecord(port_, /*is_outgoing=*/true, record);
+    if (record.size() > datagram_room_ || piece_count_ + 2 > pieces_.size()) [[unlikely]] {
+      return SplitRecord(record);
+    }
+    AddPayload(record);
+  }
   // Sends the packet's output, and then releases the packet.
-  void AddPacket(Packet* packet);
+  void AddPacket(Packet* packet) {
+    is_deferrable_ = false;
+    ports_.ScheduleRecord(port_, *packet);
+    AddRecord(packet->output());
+    gathered_packets_.PushBack(packet);
+  }
   void Finish();
 
   // All since Begin. Only the first includes repetitions.
@@ -32,18 +43,35 @@ class DatagramWriter {
   [[nodiscard]] size_t largest_datagram_size() const { return largest_datagram_size_; }
 
  private:
+  // The kernel's fixed cost for each piece is that of copying several hundred bytes here; see
+  // journal/switch-cost.md.
+  static constexpr size_t kMaxCopiedSize = 256;
+
   void StartDatagram(size_t continuation_size);
-  // The copy is valid until the batch is sent, and follows the previous one.
-  Bytes CopyPiece(Bytes piece);
-  // Joins `piece` to the last one if they are adjacent.
-  void AddPayload(Bytes piece);
-  void ExtendPiece(size_t size);
+  // Adds a record that needs a new datagram for some or all of its bytes.
+  [[gnu::noinline]] void SplitRecord(Bytes record);
+  // Joins `bytes` to the last piece if they are adjacent, as all copies are.
+  void AddPayload(Bytes bytes) {
+    const size_t size = bytes.size();
+    auto* data = const_cast<uint8_t*>(bytes.data());
+    if (size <= kMaxCopiedSize) {
+      data = copied_bytes_.bytes().data() + std::exchange(copied_size_, copied_size_ + size);
+      std::copy_n(bytes.data(), size, data);
+    }
+    if (std::exchange(piece_end_, data + size) == data) {
+      pieces_[piece_count_ - 1].iov_len += size;
+    } else {
+      pieces_[piece_count_++] = {data, size};
+    }
+    datagram_room_ -= size;
+    byte_count_ += size;
+  }
   void SendBatch();
   // Of the batch's datagram `index`, in its first transmission if `repetition` is zero.
   [[nodiscard]] uint64_t GetSequence(size_t index, size_t repetition) const;
   void WriteRepeatedHeaders(size_t repetition);
   // Returns a copy of `batch` with its authenticators, encrypted if the link is sealed.
-  DatagramBatch ProtectBatch(const DatagramBatch& batch, size_t repetition);
+  [[gnu::noinline]] DatagramBatch ProtectBatch(const DatagramBatch& batch, size_t repetition);
 
   SwitchContext& context_;
   LinkPorts& ports_;
@@ -59,8 +87,10 @@ class DatagramWriter {
   size_t datagram_count_ = 0;
   size_t largest_datagram_size_ = 0;
 
-  // The batch that is being gathered.
-  size_t batch_size_ = 0;
+  // The batch that is being gathered, after this part of byte_count_.
+  size_t sent_byte_count_ = 0;
+  // Of the last piece, unless that is a header.
+  const uint8_t* piece_end_ = nullptr;
   size_t datagram_room_ = 0;
   size_t header_count_ = 0;
   size_t piece_count_ = 0;

@@ -133,7 +133,7 @@ void LinkConnection::ReadRecords(RecordListener& listener) {
   const bool is_framing_valid = reader_.Read(
       open_header_, open_payload_,
       [&](Bytes record) {
-        ports_.ObserveRecord(port_, /*is_outgoing=*/false, record);
+        if (ports_.IsObserved(record)) ports_.ObserveRecord(port_, /*is_outgoing=*/false, record);
         if (!listener.HandleRecord(port_, record)) are_records_valid = false;
       },
       [&](Bytes record) {

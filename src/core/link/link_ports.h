@@ -33,14 +33,21 @@ class LinkPorts {
   }
   // Writes the wire stamp of each routed record, before SendDatagrams carries it.
   virtual void ScheduleRecord(PortIndex /*port*/, Packet& /*packet*/) {}
-  // Returns true if a received record is still on its wire. The wire then copies it, and later
-  // passes it to SwitchCore::RouteRecord.
-  virtual bool HoldRecord(PortIndex /*port*/, Bytes /*record*/, TimePoint /*ready_time*/) {
-    return false;
+  // A received record with a later ready time is still on its wire, and goes to HoldRecord.
+  [[nodiscard]] TimePoint hold_time() const { return hold_time_; }
+  // The wire copies the record, and later passes it to SwitchCore::RouteRecord.
+  virtual void HoldRecord(PortIndex /*port*/, Bytes /*record*/, TimePoint /*ready_time*/) {}
+  // Whether ObserveRecord needs a record that the link sends or accepts. It gets it whole and
+  // unsealed.
+  [[nodiscard]] bool IsObserved(Bytes record) const {
+    return observes_routed_records_ || GetRecordType(record) == RecordType::kProbe;
   }
-  // Gets each record that the link sends or accepts, whole and unsealed.
   virtual void ObserveRecord(PortIndex /*port*/, bool /*is_outgoing*/, Bytes /*record*/) {}
   virtual void SendDatagrams(PortIndex port, const DatagramBatch& batch) = 0;
+
+ protected:
+  TimePoint hold_time_ = kNever;
+  bool observes_routed_records_ = true;
 };
 
 // Returns when a port that has `budget` left at `now` accepts more.

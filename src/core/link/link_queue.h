@@ -108,13 +108,13 @@ class LinkQueue {
   // The class that loses a record when one of `arriving_class` finds the buffer full.
   [[nodiscard]] TrafficClass FindVictimClass(TrafficClass arriving_class) const;
   // Discards other records until `arrival` fits. Returns false if that has to give way instead.
-  bool MakeRoom(const Packet& arrival);
+  [[gnu::noinline]] bool MakeRoom(const Packet& arrival);
   // Updates the counts for a packet that has left its list, and returns it.
   Packet* Release(Packet* packet);
   // Flags a record that has waited in a stall, and returns the duration of its first one.
   Duration MarkStall(Packet& packet) const;
   bool IsStandingQueue(Class& queue, Duration wait, double relative_length) const;
-  void Discard(Packet* packet);
+  [[gnu::noinline]] void Discard(Packet* packet);
 
   SwitchContext& context_;
   LinkCounters& counters_;

@@ -65,7 +65,9 @@ class SwitchCore : private LinkListener {
   void HandleSessionChange(PortIndex port) override;
   void PrefetchRecordState(Bytes record) override;
   bool HandleRecord(PortIndex port, Bytes record) override;
-  bool HandleProbe(PortIndex port, Bytes record);
+  [[gnu::noinline]] bool HandleProbe(PortIndex port, Bytes record);
+  // For a record to this rack.
+  [[gnu::noinline]] bool DeliverRecord(RoutedRecord record, TimePoint ready_time);
   [[nodiscard]] bool IsValidRecord(RoutedRecord record) const;
   // The batch began `duration` more than a probe period after it was due.
   void HandleStall(Duration duration);

@@ -81,7 +81,7 @@ TEST_F(WireTimingTest, HigherClassPassesFramesThatWereReadAheadAndLaterOnesPayFo
 TEST_F(WireTimingTest, HeldRecordIsReleasedSoonAfterTheRateRises) {
   BeginBatch(1e3, period_);
   const TimePoint ready_time = now_ + 1000 * period_;
-  ASSERT_TRUE(timing_.MustHoldRecord(ready_time));
+  ASSERT_GT(ready_time, timing_.GetHoldTime());
   ASSERT_TRUE(timing_.HoldRecord(0, std::array<uint8_t, kRecordSize>(), ready_time));
   std::vector<TimePoint> ready_times;
   for (const double rate_bps : {1e3, 1e9, 1e9}) {
