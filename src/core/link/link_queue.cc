@@ -257,6 +257,12 @@ bool LinkQueue::WriteData(double budget, Rate rate, DatagramWriter& writer) {
     Class& queue = classes_[index];
     const auto [packet, relative_length] = queue.records.PopFront();
     Release(packet);
+    if (queue.byte_count > 0) {
+      const Packet& next = queue.records.front();
+      PrefetchLine(next.output().data());
+      PrefetchLine(&next.output().back());
+      PrefetchLine(next.next);
+    }
     packet->queue_time += MarkStall(*packet);
     const Duration wait = context_.now - packet->queue_time;
     // The last copy is sent however old it is, since the class would otherwise miss its turn.
