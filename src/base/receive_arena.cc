@@ -5,25 +5,34 @@
 namespace suvi {
 namespace {
 
+// A chunk is closed when less than kBufferSize remains, so two thirds of it are used or more.
+constexpr size_t kChunkSize = 3 * ReceiveArena::kBufferSize;
 // A larger arena would exceed the cache by far, and a copy then costs little beside the misses.
 constexpr size_t kMaxChunkCount = 32;
 // On the heap; see SlotMemory.
 constexpr size_t kHeapChunkCount = 3;
 
+// Each slot has an open chunk, and needs another in reserve before it retains anything.
+size_t CountChunks(size_t retained_size) {
+  if (retained_size == 0) return ReceiveArena::kSlotCount;
+  const size_t count = retained_size / (kChunkSize - ReceiveArena::kBufferSize);
+  return std::min(2 * ReceiveArena::kSlotCount + count, kMaxChunkCount);
+}
+
 }  // namespace
 
 ReceiveArena::ReceiveArena(size_t retained_size)
-    : reference_counts_(
-          std::min(2 * kSlotCount + retained_size / (kChunkSize - kBufferSize), kMaxChunkCount)),
+    : chunk_size_(retained_size > 0 ? kChunkSize : kBufferSize),
+      reference_counts_(CountChunks(retained_size)),
       free_count_(reference_counts_.size()),
-      memory_(reference_counts_.size(), kChunkSize, kHeapChunkCount * kChunkSize) {
+      memory_(reference_counts_.size(), chunk_size_, kHeapChunkCount * kChunkSize) {
   for (Slot& slot : slots_) OpenChunk(slot);
 }
 
 void ReceiveArena::OpenChunk(Slot& slot) {
   --free_count_;
   slot.chunk = chunks_.Allocate();
-  slot.chunk_data = memory_.GetAddress(slot.chunk * kChunkSize);
+  slot.chunk_data = memory_.GetAddress(slot.chunk * chunk_size_);
   slot.used_size = 0;
   reference_counts_[slot.chunk] = 1;
   used_end_ = std::max<size_t>(used_end_, slot.chunk + 1);
@@ -33,7 +42,7 @@ void ReceiveArena::OpenChunk(Slot& slot) {
 MutableBytes ReceiveArena::GetBuffer(size_t slot_index) {
   Slot& slot = slots_[slot_index];
   const bool is_unused = reference_counts_[slot.chunk] == 1;
-  if (slot.used_size > 0 && (is_unused || slot.used_size + kBufferSize > kChunkSize)) {
+  if (slot.used_size > 0 && (is_unused || slot.used_size + kBufferSize > chunk_size_)) {
     // A slot that has retained anything has a reserved chunk.
     Release(slot.chunk);
     ++free_count_;
@@ -56,7 +65,7 @@ void ReceiveArena::EndUsageInterval() {
 
 void ReceiveArena::ReleaseUnusedMemory() {
   if (resident_end_ > std::max(used_end_, previous_used_end_))
-    memory_.ReleaseFrom(--resident_end_ * kChunkSize);
+    memory_.ReleaseFrom(--resident_end_ * chunk_size_);
 }
 
 }  // namespace suvi

@@ -22,11 +22,11 @@ class ReceiveArena {
   // One receive call fills up to this many buffers.
   static constexpr size_t kSlotCount = 2;
   static constexpr size_t kBufferSize = 64 << 10;
-  // A chunk is closed when less than kBufferSize remains, so two thirds of it are used or more.
-  static constexpr size_t kChunkSize = 3 * kBufferSize;
 
-  // It can retain about `retained_size` bytes.
+  // It can retain about `retained_size` bytes. With zero, it is only one buffer for each slot.
   explicit ReceiveArena(size_t retained_size = 0);
+
+  [[nodiscard]] bool is_enabled() const { return chunk_size_ > kBufferSize; }
 
   // Returns kBufferSize bytes. What the slot's previous buffer held is lost unless it is retained.
   MutableBytes GetBuffer(size_t slot);
@@ -37,7 +37,7 @@ class ReceiveArena {
     for (Slot& slot : slots_) {
       const uintptr_t offset =
           reinterpret_cast<uintptr_t>(bytes.data()) - reinterpret_cast<uintptr_t>(slot.chunk_data);
-      if (offset >= kChunkSize || !slot.can_retain) continue;
+      if (offset >= chunk_size_ || !slot.can_retain) continue;
       slot.used_size = std::max(slot.used_size, offset + bytes.size());
       ++reference_counts_[slot.chunk];
       return slot.chunk;
@@ -65,6 +65,7 @@ class ReceiveArena {
 
   void OpenChunk(Slot& slot);
 
+  size_t chunk_size_;
   std::array<Slot, kSlotCount> slots_;
   // An open chunk has one reference from its slot.
   std::vector<uint32_t> reference_counts_;

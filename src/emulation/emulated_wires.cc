@@ -24,6 +24,13 @@ EmulatedWires::EmulatedWires(const SwitchConfig& config, SharedState state, Swit
 
 void EmulatedWires::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits& limits) {
   now_ = now;
+  if (elapsed > kColdCacheGap && !config_.ports.empty()) {
+    const size_t count = config_.ports.size();
+    PrefetchElements(std::span(&state_.GetWireControl(0), count));
+    PrefetchElements(std::span(&state_.GetWireCounters(0), count));
+    PrefetchElements(std::span(state_.counters().links).first(count));
+    timing_.PrefetchLinks();
+  }
   observes_routed_records_ = output_.IsCapturing();
   recorder_.BeginBatch(now);
   waits_.BeginBatch(now);

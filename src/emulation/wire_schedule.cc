@@ -4,6 +4,20 @@
 
 namespace suvi {
 
+// Ready times are nearly random within a batch, so a loop that ends at the result is mispredicted.
+inline std::vector<WireSchedule::Gap>::iterator WireSchedule::FindGap(TimePoint time) {
+  constexpr ptrdiff_t kBlockSize = 8;
+  auto end = gaps_.end();
+  while (end - gaps_.begin() >= kBlockSize) {
+    ptrdiff_t count = 0;
+#pragma GCC unroll 8
+    for (ptrdiff_t index = 1; index <= kBlockSize; ++index) count += end[-index].end > time ? 1 : 0;
+    end -= count;
+    if (count < kBlockSize) return end;
+  }
+  return end - std::count_if(gaps_.begin(), end, [&](const Gap& gap) { return gap.end > time; });
+}
+
 TimePoint WireSchedule::Reserve(TimePoint ready_time, ExactDuration duration) {
   if (gaps_.size() >= kMaxGapCount) gaps_.erase(gaps_.begin(), gaps_.begin() + kMaxGapCount / 2);
   if (ready_time >= end_time()) {
@@ -12,15 +26,12 @@ TimePoint WireSchedule::Reserve(TimePoint ready_time, ExactDuration duration) {
     return clock_.Append(duration);
   }
 
-  auto first = gaps_.begin() + static_cast<ptrdiff_t>(std::min(search_index_, gaps_.size()));
-  while (first != gaps_.end() && first->end <= ready_time) ++first;
-  while (first != gaps_.begin() && std::prev(first)->end > ready_time) --first;
+  auto first = FindGap(ready_time);
   if (first != gaps_.end() && first->start < ready_time) {
     const Gap rest{ready_time, first->end};
     first->end = ready_time;
     first = gaps_.insert(std::next(first), rest);
   }
-  search_index_ = first - gaps_.begin();
   auto last = first;
   for (; last != gaps_.end() && last->end - last->start < duration; ++last) {
     duration -= last->end - last->start;

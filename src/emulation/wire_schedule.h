@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/serialization_clock.h"
 
 namespace suvi {
@@ -24,6 +25,9 @@ class WireSchedule {
   void ScaleRemainingTime(TimePoint now, double factor);
 
   [[nodiscard]] TimePoint end_time() const { return clock_.end_time(); }
+  void PrefetchLatestGaps() const {
+    PrefetchElements(std::span(gaps_).last(std::min<size_t>(gaps_.size(), 12)));
+  }
 
  private:
   // Beyond this count the older half counts as busy, which can only delay a packet.
@@ -34,10 +38,11 @@ class WireSchedule {
     TimePoint end;
   };
 
+  // Returns the first gap that ends after `time`.
+  std::vector<Gap>::iterator FindGap(TimePoint time);
+
   // The idle intervals before end_time(), in order.
   std::vector<Gap> gaps_;
-  // Where the previous search of gaps_ ended. The packets of one input have close ready times.
-  size_t search_index_ = 0;
   // The end of the latest reservation.
   SerializationClock clock_;
 };

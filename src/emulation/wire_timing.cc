@@ -46,6 +46,7 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits&
   }
   for (size_t port = 0; port < links_.size(); ++port) {
     LinkOutput& link = links_[port];
+    if (elapsed > kColdCacheGap) link.schedule.PrefetchLatestGaps();
     const Rate rate = GetLinkRate(port);
     if (config_.is_driver_ideal) {
       link.shaper.RefillExactly(rate, elapsed, ideal_lead_time_);

@@ -30,6 +30,7 @@ class WireTiming {
   WireTiming(const SwitchConfig& config, SharedState state);
 
   void BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits& limits);
+  void PrefetchLinks() const { PrefetchElements(links_); }
   // The link sends only this often, or with each probe.
   void SetLinkSpacing(PortIndex port, Duration spacing) { links_[port].spacing = spacing; }
 

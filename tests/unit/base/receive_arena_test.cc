@@ -8,7 +8,7 @@ namespace suvi {
 namespace {
 
 TEST(ReceiveArenaTest, ReusesTheSameBufferWhileNothingIsRetained) {
-  ReceiveArena arena;
+  ReceiveArena arena(1);
   const MutableBytes buffer = arena.GetBuffer(0);
   const auto chunk = arena.Retain(buffer.first(1000));
   ASSERT_TRUE(chunk);
@@ -18,9 +18,14 @@ TEST(ReceiveArenaTest, ReusesTheSameBufferWhileNothingIsRetained) {
 }
 
 TEST(ReceiveArenaTest, RefusesBytesFromElsewhere) {
-  ReceiveArena arena;
+  ReceiveArena arena(1);
   arena.GetBuffer(0);
   EXPECT_FALSE(arena.Retain(std::array<uint8_t, 1000>()));
+}
+
+TEST(ReceiveArenaTest, RetainsNothingWithoutASize) {
+  ReceiveArena arena;
+  EXPECT_FALSE(arena.Retain(arena.GetBuffer(0)));
 }
 
 TEST(ReceiveArenaTest, RetainedBytesSurviveAnyInputAndAFullArenaStillReceives) {
