@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
+#include "core/routing/forwarding_table.h"
 #include "test_context.h"
 
 namespace suvi {
@@ -213,6 +215,53 @@ TEST_F(RouteTableTest, NewSessionForgetsTheVector) {
   table().SetLinkState(0, kHealthyLink);
   table().UpdateRoutes();
   EXPECT_EQ(table().GetNextHops(kRack).bits(), 0b0010);
+}
+
+TEST_F(RouteTableTest, ForwardingTableNeverDiffersFromTheNextHops) {
+  ForwardingTable forwarding_table(table(), 2);
+  ASSERT_NE(forwarding_table.FindGroup(kRack), nullptr);
+  EXPECT_EQ(forwarding_table.FindGroup(kRack)->hop_bits, 0b11);
+  Random random(1);
+  std::set<uint64_t> group_bits;
+  const auto check_group = [&] {
+    const HopGroup* group = forwarding_table.FindGroup(kRack);
+    group_bits.insert(group != nullptr ? group->hop_bits : 0);
+    if (group == nullptr) return;
+    EXPECT_EQ(group->hop_bits, table().GetNextHops(kRack).bits());
+    for (const PortIndex port : group->hops)
+      EXPECT_EQ(links_[port].rate, links_[group->first_hop].rate);
+  };
+  for (int step = 0; step < 500; ++step) {
+    const PortIndex port = random.DrawBelow(2);
+    links_[port] = kHealthyLink;
+    switch (random.DrawBelow(8)) {
+      case 0:
+        SetDown(port);
+        break;
+      case 1:
+        links_[port].is_overdue = true;
+        break;
+      case 2:
+        links_[port].is_degraded = true;
+        break;
+      case 3:
+        links_[port].delay_level = 12;
+        break;
+      case 4:
+        links_[port].rate = Rate::FromBitsPerSecond(1e7);
+        break;
+      default:
+        break;
+    }
+    table().SetLinkLoad(port, static_cast<float>(random.DrawFraction()));
+    table().SetLinkState(port, links_[port]);
+    check_group();
+    for (size_t count = random.DrawBelow(4); count > 0; --count) {
+      RunPeriods(1);
+      check_group();
+    }
+  }
+  EXPECT_EQ(group_bits, (std::set<uint64_t>{0, 0b01, 0b10, 0b11}));
 }
 
 }  // namespace

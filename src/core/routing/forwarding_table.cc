@@ -1,4 +1,4 @@
-#include "core/switch/forwarding_table.h"
+#include "core/routing/forwarding_table.h"
 
 namespace suvi {
 
