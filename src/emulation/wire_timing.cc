@@ -74,24 +74,24 @@ void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
   const ExactDuration duration = link.rate.GetExactTransferTime(packet.output_size);
   const RoutedRecord record(packet.output());
   const RecordType type = record.type();
-  // Acknowledgments go first. RecordLinkOutput reserves their time together with the headers'.
-  if (type == RecordType::kAck) {
-    return WriteWireStamp(packet.output(),
-                          packet.ready_time + std::chrono::ceil<Duration>(duration) - now_);
-  }
   const std::span times = std::span(link.finish_times).subspan(GetPriority(record));
+  const bool passes_records = times.back() > times.front();
+  TimePoint ready_time = packet.ready_time;
   // A request for an acknowledgment must not overtake the copies that it asks about.
-  const TimePoint ready_time = type == RecordType::kAckRequest
-                                   ? std::max(packet.ready_time, times.front())
-                                   : packet.ready_time;
+  if (type == RecordType::kAckRequest)
+    ready_time = std::max(ready_time, passes_records ? times.front() : link.schedule.end_time());
   TimePoint finish_time = link.schedule.Reserve(ready_time, duration);
   link.scheduled_size += packet.output_size;
   // The reservation of a record that has priority only delays later ones.
-  if (times.back() > times.front() && !config_.is_driver_ideal) {
-    finish_time = std::min(
-        finish_time, std::max(ready_time, times.front()) + std::chrono::ceil<Duration>(duration));
+  if (type == RecordType::kAck) {
+    finish_time = ready_time + std::chrono::ceil<Duration>(duration);
+  } else {
+    if (passes_records && !config_.is_driver_ideal) {
+      finish_time = std::min(
+          finish_time, std::max(ready_time, times.front()) + std::chrono::ceil<Duration>(duration));
+    }
+    for (TimePoint& time : times) time = std::max(time, finish_time);
   }
-  for (TimePoint& time : times) time = std::max(time, finish_time);
   if (type == RecordType::kData) link.shaper.MarkInUse();
   WriteWireStamp(packet.output(), finish_time - now_);
 }
