@@ -18,7 +18,7 @@ size_t GetMaxSlotCount(const SwitchContext& context) {
 // for 400 KB of RAM; see journal/transit-path.md.
 size_t GetArenaSize(const SwitchConfig& config) {
   constexpr int kRetainedIntervalCount = 4;
-  if (config.is_driver_ideal || config.batch_interval() > kColdCacheGap) return 0;
+  if (config.is_driver_ideal) return 0;
   double size = 0;
   for (const PortConfig& port : config.ports) {
     size += port.rate.GetBytesIn(kRetainedIntervalCount * config.batch_interval());
