@@ -14,11 +14,12 @@ size_t GetMaxSlotCount(const SwitchContext& context) {
 }
 
 // A record that meets no queue leaves within this many batch intervals, also at its last ToR.
-// A switch that wakes with a cold cache copies instead: there the arena gains 1% of the CPU time
-// for 400 KB of RAM; see journal/transit-path.md.
 size_t GetArenaSize(const SwitchConfig& config) {
   constexpr int kRetainedIntervalCount = 4;
-  if (config.is_driver_ideal) return 0;
+  // Off: on 4 cores it gains at most 1% of the CPU time, for up to 400 KB in each switch. Turn it
+  // on where memory bandwidth is the limit; see journal/transit-path.md.
+  constexpr bool kIsEnabled = false;
+  if (!kIsEnabled || config.is_driver_ideal) return 0;
   double size = 0;
   for (const PortConfig& port : config.ports) {
     size += port.rate.GetBytesIn(kRetainedIntervalCount * config.batch_interval());
