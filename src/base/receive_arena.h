@@ -26,8 +26,6 @@ class ReceiveArena {
   // It can retain about `retained_size` bytes. With zero, it is only one buffer for each slot.
   explicit ReceiveArena(size_t retained_size = 0);
 
-  [[nodiscard]] bool is_enabled() const { return chunk_size_ > kBufferSize; }
-
   // Returns kBufferSize bytes. What the slot's previous buffer held is lost unless it is retained.
   MutableBytes GetBuffer(size_t slot);
 

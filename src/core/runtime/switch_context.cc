@@ -13,18 +13,21 @@ size_t GetMaxSlotCount(const SwitchContext& context) {
              PacketPool::GetSlotSize({.size_class = GetSizeClass(0)});
 }
 
-// A record that meets no queue leaves within this many batch intervals, also at its last ToR.
-size_t GetArenaSize(const SwitchConfig& config) {
+ArenaLimits GetArenaLimits(const SwitchConfig& config) {
+  // A record that meets no queue leaves within this many batch intervals, also at its last ToR.
   constexpr int kRetainedIntervalCount = 4;
-  // Off: on 4 cores it gains at most 1% of the CPU time, for up to 400 KB in each switch. Turn it
-  // on where memory bandwidth is the limit; see journal/transit-path.md.
-  constexpr bool kIsEnabled = false;
-  if (!kIsEnabled || config.is_driver_ideal) return 0;
+  // Copying a smaller record costs less than a piece of its own in a gathered write.
+  constexpr size_t kMinColdRecordSize = 512;
+  // Within the cache, retaining single packets gains 2% of the CPU time, and pins a fifth more
+  // memory at their last ToR; see journal/transit-path.md.
+  constexpr size_t kMinWarmRecordSize = 4096;
+  if (config.is_driver_ideal) return {};
   double size = 0;
   for (const PortConfig& port : config.ports) {
     size += port.rate.GetBytesIn(kRetainedIntervalCount * config.batch_interval());
   }
-  return static_cast<size_t>(size);
+  return {static_cast<size_t>(size),
+          config.batch_interval() > kColdCacheGap ? kMinColdRecordSize : kMinWarmRecordSize};
 }
 
 }  // namespace
@@ -46,7 +49,7 @@ SwitchContext::SwitchContext(SwitchConfig switch_config, SwitchCounters& switch_
                               : nullptr),
       pool(limits.packet_pool_capacity, limits.max_record_size + kMaxAddedSize + sizeof(SwitchId),
            custody ? &custody->slots() : nullptr, custody ? GetMaxSlotCount(*this) : 0,
-           GetArenaSize(config)),
+           GetArenaLimits(config)),
       incarnation(custody ? custody->header().identity.incarnation : DrawIncarnation(random)),
       start_time(process_start_time) {}
 

@@ -66,5 +66,23 @@ TEST(PacketPoolTest, ReleasesInBoundedStepsAndKeepsPacketsAllocatedMeanwhile) {
   EXPECT_EQ(CountIntactBuffers(std::span(buffers).last(kCapacity / 3)), 0);
 }
 
+TEST(PacketPoolTest, LargeRecordStaysInTheArenaUntilItNeedsRoom) {
+  PacketPool pool(8, 1600, nullptr, 0, {.size = 1, .min_record_size = 4096});
+  const MutableBytes record = pool.arena().GetBuffer(0).first(pool.min_retained_size());
+  std::ranges::fill(record, 7);
+  EXPECT_EQ(pool.RetainRecord(record.subspan(1)), nullptr);
+  Packet* packet = pool.RetainOrCopyRecord(record);
+  EXPECT_EQ(packet->output().data(), record.data());
+  EXPECT_GE(pool.arena().GetBuffer(0).data(), record.data() + record.size());
+
+  pool.MoveOutOfArena(packet);
+  const MutableBytes next_buffer = pool.arena().GetBuffer(0);
+  EXPECT_EQ(next_buffer.data(), record.data());
+  std::ranges::fill(next_buffer, 0);
+  std::fill_n(packet->buffer + record.size(), kMaxAddedSize, 0);
+  EXPECT_EQ(std::ranges::count(packet->output(), 7), record.size());
+  pool.Release(packet);
+}
+
 }  // namespace
 }  // namespace suvi
