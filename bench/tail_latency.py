@@ -11,6 +11,8 @@ elephant_threshold=32KB. A run that breaks a promise or leaves a flow incomplete
 shows as nan. The exit status is 1 if a target is missed.
 """
 
+import csv
+import io
 import itertools
 import math
 import random
@@ -34,6 +36,8 @@ SETTLING_PERIODS = 20
 SHORT_STEP_PERIODS = 4
 # `hula` is tried at each of these values of flowlet_gap, in probe periods.
 HULA_GAP_PERIODS = [0, 0.02, 0.05, 0.1, 0.2, 0.4]
+# Of a host link's bytes, with the default packet size.
+PAYLOAD_FRACTION = 0.965
 HERDING_WINDOW_PERIODS = 10
 HERDING_SETTLING_PERIODS = 30
 
@@ -314,13 +318,54 @@ def measure_stale_probes(trial: Trial) -> Iterator[Figure]:
         yield Figure(f"{case}: step with 10x the probe period / step", ratio, 1.10)
 
 
+def measure_short_step_faults(trial: Trial) -> Iterator[Figure]:
+    """Each fault hits a step of 8 periods at 80% load, at a random time within it."""
+    testbed = trial.testbed
+    start_s, length_s = 3 * SETTLING_PERIODS * testbed.period_s, trial.get_seconds(8)
+    rate_bps = round(0.8 * PAYLOAD_FRACTION * testbed.host_rate_bps)
+    flows = [flow | {"rate_bps": rate_bps, "size_bytes": round(rate_bps * length_s / 8)}
+             for flow in trial.generate("permutation", 8, delay_s=start_s)]
+    link = trial.random.choice([name for name in testbed.link_rates if ":spine" in name])
+    spine = link.split(":")[1]
+    fault_s = start_s + trial.random.uniform(0.1, 0.95) * length_s
+    flap_s = 2.4 * testbed.period_s
+    cases = {"killed spine": [Fault(fault_s, "kill", spine)],
+             "paused spine": [Fault(fault_s, "pause", spine)],
+             "flapping link": [Fault(fault_s + index * flap_s, "heal" if index % 2 else "cut", link)
+                               for index in range(6)],
+             "5% loss on a link": [Fault(start_s, "set-loss", link, 0.05)]}
+    rates_bps = [testbed.link_rates[link], testbed.host_rate_bps]
+    round_trip_s = 4 * sum(testbed.topology["links"][0]["delay"] / 1e9 + 1500 * 8 / rate
+                           + testbed.batch_interval_s / 2 for rate in rates_bps)
+    healthy_s = get_step_time(trial.run("healthy", flows))
+    yield Figure(f"healthy step (ms); a round trip is {1e3 * round_trip_s:.2f}", 1e3 * healthy_s)
+    for case, faults in cases.items():
+        added_s = get_step_time(trial.run(case, flows, faults)) - healthy_s
+        yield Figure(f"{case}: round trips added", added_s / round_trip_s, 3)
+
+
+def measure_training(trial: Trial) -> Iterator[Figure]:
+    """Steps of dependent exchanges, marked as training and unmarked, against `spray`."""
+    testbed = trial.testbed
+    for shape in ("--tp=2 --pp=2 --ep=4 --size=30KB", "--tp=4 --pp=4 --size=120KB",
+                  "--tp=2 --pp=4 --ep=2 --size=400KB"):
+        text = testbed.run_suvi("workload", "training", f"--topology={testbed.topology_path}",
+                                "--steps=3", f"--seed={trial.seed}", *shape.split())
+        flows: list[FlowRow] = list(csv.DictReader(io.StringIO(text)))
+        spray_s = get_step_time(trial.run(shape, flows, policy="spray"))
+        for case, dscp in (("marked", "AF41"), ("unmarked", "0")):
+            result = trial.run(f"{shape} {case}", [flow | {"dscp": dscp} for flow in flows])
+            yield Figure(f"{shape}, {case}: / spray", get_step_time(result) / spray_s, 1)
+
+
 ROWS: dict[str, Callable[[Trial], Iterator[Figure]]] = {
     "collectives": measure_collectives, "speedup": measure_speedup,
     "step-lengths": measure_step_lengths,
     "asymmetric": measure_asymmetry, "storage": measure_storage, "small-flows": measure_small_flows,
     "failures": measure_failures, "spine-return": measure_spine_return, "herding": measure_herding,
     "delayed-link": measure_delayed_link, "steady": measure_steady_load,
-    "stale": measure_stale_probes}
+    "stale": measure_stale_probes, "short-faults": measure_short_step_faults,
+    "training": measure_training}
 
 
 def measure_row(trial: Trial) -> list[Figure]:

@@ -15,6 +15,8 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [elephant-detection.md](elephant-detection.md) | A learned elephant threshold |
 | [window-control.md](window-control.md) | A delay law instead of DCTCP |
 | [round-trip-balancing.md](round-trip-balancing.md) | Round trips as a balancing signal, a flatter window law, reservations |
+| [path-control.md](path-control.md) | Timers, queue targets and fresh loads by each path's round trip; gray machines |
+| [pod-turns.md](pod-turns.md) | Turns for each pod, queues in time, and when a flow is cut |
 | [failure-detection.md](failure-detection.md) | Probes, overdue neighbors, false suspicions, a lease for sending (since replaced) |
 | [suspicion.md](suspicion.md) | One link monitor, and routes ranked by trust (since replaced) |
 | [loop-free-routing.md](loop-free-routing.md) | A DAG for loads, a flooded map for detours, and the last resort |

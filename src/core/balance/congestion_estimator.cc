@@ -13,18 +13,18 @@ constexpr float kMaxLightCorrection = 0.04F;
 // Shares oscillate if the horizon is shorter than this many round trips, queues included.
 constexpr float kMinHorizonRoundTrips = 2.5F;
 constexpr uint32_t kMaxRoundTripAgeIntervals = 2;
-constexpr float kQueuedRoundTripFactor = 1.3F;
+// With this part of the traffic, the lower classes can balance the links by themselves.
+constexpr float kMinLowerClassFraction = 0.25F;
 
 }  // namespace
 
 CongestionEstimator::CongestionEstimator(const SwitchContext& context, const RouteTable& routes,
-                                         const std::vector<Link>& links)
+                                         const std::vector<Link>& links, TrafficClass traffic_class)
     : context_(context),
       routes_(routes),
       links_(links),
       horizons_per_ns_(1 / static_cast<float>(context.limits.load_horizon.count())),
-      probe_weight_(static_cast<float>(ToSeconds(context.limits.load_interval) /
-                                       ToSeconds(context.limits.probe_period))),
+      traffic_class_(traffic_class),
       first_intervals_(context.config.addresses.rack_count()),
       sum_memory_(MemoryMap::CreateOnHeap((first_intervals_.size() * links.size() + 1) *
                                           sizeof(RoundTripSum))) {}
@@ -47,20 +47,36 @@ void CongestionEstimator::RecordRoundTrip(RackId rack, PortIndex port, Duration 
   ++sums[port].count;
 }
 
+bool CongestionEstimator::IsBesideLowerClasses(PortSet next_hops) const {
+  float excess = 0;
+  for (const PortIndex port : next_hops) {
+    excess += links_[port].GetLowerUtilization(traffic_class_) -
+              kMinLowerClassFraction * links_[port].utilization();
+  }
+  return excess > 0;
+}
+
 Congestion CongestionEstimator::Estimate(RackId rack, PortSet next_hops) {
   Congestion congestion;
+  congestion.uses_probes = !IsBesideLowerClasses(next_hops);
+  // A periodic probe's queue is read once in each load interval, but must count only once.
+  const SwitchLimits& limits = context_.limits;
+  const auto probe_weight =
+      static_cast<float>(routes_.AreChangesExpedited()
+                             ? 1
+                             : ToSeconds(limits.load_interval) / ToSeconds(limits.probe_period));
   float shortest_queue = std::numeric_limits<float>::max();
   float lowest_load = std::numeric_limits<float>::max();
   float highest_load = 0;
   for (const PortIndex port : next_hops) {
-    const float local = links_[port].load();
-    const float remote = routes_.GetAdvertisedLoad(rack, port);
+    const float local =
+        congestion.uses_probes ? links_[port].load() : links_[port].GetClassLoad(traffic_class_);
+    const float remote = congestion.uses_probes ? routes_.GetAdvertisedLoad(rack, port) : 0;
     const float load = std::max(local, remote);
     lowest_load = std::min(lowest_load, load);
     highest_load = std::max(highest_load, load);
     congestion.utilizations[port] = std::min(load, 1.0F);
-    // A probe's queue is read once in each load interval, but must count only once.
-    congestion.queues[port] = std::max({local - 1, probe_weight_ * (remote - 1), 0.0F});
+    congestion.queues[port] = std::max({local - 1, probe_weight * (remote - 1), 0.0F});
     shortest_queue = std::min(shortest_queue, congestion.queues[port]);
   }
   congestion.shortest_queue = shortest_queue;
@@ -98,14 +114,6 @@ std::optional<float> CongestionEstimator::RefineQueues(RackId rack, PortSet next
     if (congestion.utilizations[port] < kLightUtilization) max_correction = kMaxLightCorrection;
   }
   if (all.count == 0) return std::nullopt;
-  // The probes of different hops report a new load up to a period apart, and a hop whose probe is
-  // older would look idle. Behind a standing queue, only the round trips compare the hops.
-  if (!routes_.has_jitter() &&
-      all.total / all.count > kQueuedRoundTripFactor * horizons_per_ns_ *
-                                  static_cast<float>(context_.limits.max_round_trip.count())) {
-    max_correction = std::numeric_limits<float>::max();
-    for (const PortIndex port : next_hops) congestion.utilizations[port] = 1;
-  }
   const float shared_time = (all.total - queue_total) / all.count;
   congestion.shortest_queue = std::numeric_limits<float>::max();
   for (const PortIndex port : next_hops) {

@@ -18,6 +18,8 @@ struct Congestion {
   // Of the hops' loads, as the probes give them.
   float lowest_load = 0;
   float highest_load = 0;
+  // False if lower classes take so much of the links that the probes' loads are mostly theirs.
+  bool uses_probes = true;
 };
 
 // Combines the probes' loads with the round trips that an ingress ToR measures through each hop.
@@ -25,10 +27,13 @@ struct Congestion {
 // A probe gives the worst link of a neighbor's best path, in 16 levels, some periods ago. The round
 // trips give the sum of the queues on the paths that packets really took, exactly, one round trip
 // ago. They exist only for racks with traffic, so they refine the probes rather than replace them.
+//
+// It serves one traffic class, which does not wait for lower ones. Where those are a large part of
+// the load, they alone follow the probes, and this class follows its own queues and round trips.
 class CongestionEstimator {
  public:
   CongestionEstimator(const SwitchContext& context, const RouteTable& routes,
-                      const std::vector<Link>& links);
+                      const std::vector<Link>& links, TrafficClass traffic_class);
 
   void RecordRoundTrip(RackId rack, PortIndex port, Duration round_trip);
   // Uses up the round trips of `rack`.
@@ -47,6 +52,7 @@ class CongestionEstimator {
             links_.size()};
   }
   [[nodiscard]] bool HasRecentRoundTrips(RackId rack) const;
+  [[nodiscard]] bool IsBesideLowerClasses(PortSet next_hops) const;
   // Returns the mean round trip, or nothing if no hop of `next_hops` has one.
   std::optional<float> RefineQueues(RackId rack, PortSet next_hops, Congestion& congestion) const;
 
@@ -54,8 +60,7 @@ class CongestionEstimator {
   const RouteTable& routes_;
   const std::vector<Link>& links_;
   float horizons_per_ns_;
-  // The part of a probe period that one load interval is.
-  float probe_weight_;
+  TrafficClass traffic_class_;
   // For each rack, the load interval of the first round trip in its sums; empty if they are unused.
   std::vector<std::optional<uint32_t>> first_intervals_;
   MemoryMap sum_memory_;

@@ -16,10 +16,10 @@ namespace suvi {
 // journal/elephant-detection.md.
 class ElephantDetector {
  public:
-  // A cut was right if the flow then sends this many packets, which fill kMaxThreshold.
+  // A cut was right if the flow then sends this many packets, which are 32 KB.
   static constexpr uint32_t kConfirmationPacketCount = 22;
   static constexpr float kMinThreshold = 3'000;
-  static constexpr float kMaxThreshold = 32'000;
+  static constexpr float kMaxThreshold = 16'000;
   static constexpr float kFalseAlarmShare = 1.0F / 10;
 
   [[nodiscard]] uint32_t threshold() const {
@@ -28,9 +28,7 @@ class ElephantDetector {
 
   // Call it when a flowlet outgrows one full packet. Shorter ones, such as a host's
   // acknowledgments, are never cut, and would hide the false alarms among the others.
-  void RecordFlowlet() {
-    threshold_ = std::max(threshold_ * kFlowletFactor, kMinThreshold / kStep);
-  }
+  void RecordFlowlet() { threshold_ = std::max(threshold_ * kFlowletFactor, kLowestEstimate); }
   // A cut counts as a false alarm until it is confirmed, because no event marks a flowlet's end.
   void RecordCut() { threshold_ = std::min(threshold_ * kStep, kMaxThreshold * kStep); }
   void RecordConfirmation() { threshold_ /= kStep; }
@@ -39,8 +37,12 @@ class ElephantDetector {
   static constexpr float kStep = 1.125F;
   static constexpr float kFlowletFactor = 1 / (1 + (kStep - 1) * kFalseAlarmShare);
 
-  // A typical storage write stays whole from the start.
-  float threshold_ = 8'000;
+  // A dozen elephants that start together are cut before any is confirmed, and must not raise the
+  // threshold for each other.
+  static constexpr float kLowestEstimate = kMinThreshold / 4;
+
+  // It rises ten times as fast as it falls, so a wrong start costs least here.
+  float threshold_ = kLowestEstimate;
 };
 
 }  // namespace suvi

@@ -15,7 +15,9 @@ class HopSelector {
  public:
   HopSelector(SwitchContext& context, const RouteTable& routes, const std::vector<Link>& links);
 
-  [[nodiscard]] Policy& policy() { return *policy_; }
+  // Creates it at the class's first use.
+  Policy& GetPolicy(TrafficClass traffic_class);
+  // That of the latest record's class.
   [[nodiscard]] const Policy& policy() const { return *policy_; }
 
   // For the ingress ToR, which decides where flowlets end, and stamps `record` with the flowlet's
@@ -43,7 +45,7 @@ class HopSelector {
     return is_new ? FlowletStart::kWithoutGap : FlowletStart::kNone;
   }
   [[nodiscard]] bool UsesTable() const;
-  bool CheckElephantCut(Flowlet& flowlet, size_t record_size);
+  bool CheckElephantCut(Flowlet& flowlet, RoutedRecord record);
   HopChoice SelectWithoutTable(RoutedRecord record, PortSet candidates);
   HopChoice HashInFallback(RoutedRecord record, PortSet candidates, FallbackReason reason);
   HopChoice FollowFlowlet(Flowlet& flowlet, FlowletStart start, RoutedRecord record,
@@ -51,11 +53,13 @@ class HopSelector {
 
   SwitchContext& context_;
   const RouteTable& routes_;
-  std::unique_ptr<Policy> policy_;
+  const std::vector<Link>& links_;
+  PerClass<std::unique_ptr<Policy>> policies_;
+  Policy* policy_;
   FlowletBoundary boundary_;
-  // Empty if detector_ sets it.
+  // Empty if detectors_ set it.
   std::optional<uint64_t> elephant_threshold_;
-  ElephantDetector detector_;
+  PerClass<ElephantDetector> detectors_;
   // A lookup may grow its storage.
   mutable FlowletTable table_;
   bool is_restarting_ = true;

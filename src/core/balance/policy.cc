@@ -75,7 +75,7 @@ class HulaPolicy : public Policy {
 }  // namespace
 
 std::unique_ptr<Policy> CreatePolicy(SwitchContext& context, const RouteTable& routes,
-                                     const std::vector<Link>& links) {
+                                     const std::vector<Link>& links, TrafficClass traffic_class) {
   switch (context.config.settings.policy) {
     case PolicyKind::kEcmp:
       return std::make_unique<EcmpPolicy>(context.config.id);
@@ -88,7 +88,7 @@ std::unique_ptr<Policy> CreatePolicy(SwitchContext& context, const RouteTable& r
     case PolicyKind::kSuvi:
       break;
   }
-  return std::make_unique<SuviPolicy>(context, routes, links);
+  return std::make_unique<SuviPolicy>(context, routes, links, traffic_class);
 }
 
 PortIndex DrawHopByCapacity(Random& random, const RouteTable& routes, RackId rack,

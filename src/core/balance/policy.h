@@ -15,7 +15,8 @@ enum class FlowletBoundary : uint8_t {
   kPathDelayGap,
 };
 
-// A load balancer. It decides where flowlets end and which hop they take, and nothing else.
+// The load balancer of one traffic class. It decides where flowlets end and which hop they take,
+// and nothing else.
 class Policy {
  public:
   virtual ~Policy() = default;
@@ -45,7 +46,7 @@ class Policy {
 };
 
 std::unique_ptr<Policy> CreatePolicy(SwitchContext& context, const RouteTable& routes,
-                                     const std::vector<Link>& links);
+                                     const std::vector<Link>& links, TrafficClass traffic_class);
 
 // Rendezvous hashing: a flow's hop depends only on the switch and on the set of candidates, and
 // changes only if that hop leaves the set or a preferred one joins it.

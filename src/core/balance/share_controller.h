@@ -13,6 +13,8 @@ struct HopShare {
   float credit;
   // A copy, which saves a cache miss in the probe vector for each hop of each update.
   float capacity_bps;
+  // The time for one byte on its link, in full-size packets on the fastest hop's.
+  float packets_per_byte;
 };
 
 // The traffic to the rack since the previous update of its shares.

@@ -17,6 +17,8 @@ constexpr double kSmallRateStep = 0.6;
 constexpr double kRateDecay = 0.75;
 // Each drain leaves the underlay idle for about half a period.
 constexpr int kDrainIntervalPeriods = 48;
+// A delay this far above the target begins one at once. The limit itself overshoots by a period.
+constexpr int kMaxExcessPeriods = 2;
 constexpr int kDrainTimeoutPeriods = 8;
 // The limit's first step while the queue is empty. Each further one is this much larger.
 constexpr double kGrowthStep = 1.0 / 32;
@@ -102,7 +104,7 @@ bool SendRate::UpdateDrain(Duration queue_delay, Duration round_trip, TimePoint 
     empty_time_ = now;
     drain_.reset();
   } else if (!drain_) {
-    if (!limit_ || queue_delay > GetTargetDelay() + period() ||
+    if (!limit_ || queue_delay > GetTargetDelay() + kMaxExcessPeriods * period() ||
         now - empty_time_ > kDrainIntervalPeriods * period()) {
       drain_ = {limit_.value_or(link_rate_), queue_delay, queue_delay, deadline};
     }

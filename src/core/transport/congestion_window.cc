@@ -38,6 +38,7 @@ constexpr double kDctcpMarkDelay = 2;
 
 void CongestionWindow::RecordArrivals(uint32_t count, uint8_t queue_delay, TimePoint now,
                                       Duration round_trip) {
+  if (std::exchange(is_initial_, false)) size_ = GetInitialSize();
   const double relative_delay = static_cast<double>(queue_delay) / kDelayUnitsPerTarget;
   if (law_ == CongestionControl::kDelay) {
     ApplyDelayLaw(count, relative_delay, round_trip);
@@ -59,6 +60,7 @@ void CongestionWindow::RecordBacklogArrivals(uint32_t count, uint8_t queue_delay
 
 void CongestionWindow::RecordLoss(size_t byte_count, bool is_persistent) {
   const auto bytes = static_cast<double>(byte_count);
+  is_initial_ = false;
   const double lost_fraction = bytes / std::max(size_, in_flight_ + bytes);
   size_ *= 1 - lost_fraction / 2;
   if (is_persistent) size_ = std::min(size_, packet_size());

@@ -57,8 +57,6 @@ class CongestionWindow {
 
   void RecordSent(size_t byte_count, TimePoint now, Duration round_trip) {
     const auto bytes = static_cast<double>(byte_count);
-    // The first packet may have waited for the answer that gave the round trip.
-    if (std::exchange(is_initial_, false)) size_ = GetInitialSize();
     in_flight_ += bytes;
     dctcp_.peak_in_flight = std::max(dctcp_.peak_in_flight, in_flight_);
     if (size_ >= bytes) return;
@@ -114,6 +112,7 @@ class CongestionWindow {
   const SwitchLimits& limits_;
   const PathDelay& delay_;
   CongestionControl law_;
+  // `size_` may be from before the rack's first answer, which shows whether its path is long.
   bool is_initial_ = true;
   double size_;
   double in_flight_ = 0;

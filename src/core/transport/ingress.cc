@@ -20,9 +20,11 @@ Ingress::Ingress(SwitchContext& context, RecordRouter& router)
       ledger_(context),
       destinations_(context.config.addresses.host_count()),
       unsettled_classes_(destinations_.size()),
-      paths_(context.config.addresses.rack_count(),
-             Rack(context.limits, common_window_, common_reorder_window_)),
-      channels_(destinations_.size() * kTrafficClassCount) {}
+      channels_(destinations_.size() * kTrafficClassCount) {
+  paths_.reserve(context.config.addresses.rack_count());
+  while (paths_.size() < context.config.addresses.rack_count())
+    paths_.emplace_back(context.limits, common_window_, common_reorder_windows_);
+}
 
 bool Ingress::HasCapacity(HostPortIndex source_port, ChannelKey key) {
   EnqueueAcceptedPackets();
@@ -102,21 +104,21 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
     // Without an echo, a report can be of any age.
     if (ack.arrival_count > 0 && ack.egress_incarnation == identity.target) {
       const TimePoint send_time = context_.DecodeChannelTimestamp(ack.echoed_timestamp);
-      path.RecordAnswer(identity.target, send_time, context_);
-      path.request_budget.RecordEcho(send_time);
+      path.RecordAnswer(identity.target, key.traffic_class, send_time, context_);
     }
     if (source_rack != context_.config.id) context_.overload.RecordReport(ack.has_overload_mark);
   } else if (ack.kind == AckKind::kWrongEgress &&
              ack.egress_incarnation == path.answered_incarnation) {
     path.ForgetIncarnation(context_.now);
   }
+  ClassPath& class_path = path.GetClassPath(key.traffic_class);
   if (ack.max_lag > Duration::zero())
-    path.reorder_window.RecordLag(ack.max_lag, path.delay, context_.now);
+    class_path.reorder_window.RecordLag(ack.max_lag, class_path.delay, context_.now);
   // The channel of RequestAnswer is gone by the time of its refusal.
   if (ack.kind != AckKind::kReport) {
     GetChannel(key);
     // A refusal has no echo, and each channel needs its own.
-    path.request_budget.RecordEcho(context_.now);
+    class_path.request_budget.RecordEcho(context_.now);
   }
   if (channel != nullptr) {
     channel->HandleAck(ack);

@@ -62,7 +62,9 @@ class Ingress {
   // Takes the recovered packets, before any other call. If `is_expired`, it gives them up.
   void Restore(bool is_expired);
 
-  [[nodiscard]] Duration GetRoundTrip(RackId rack) const { return paths_[rack].delay.round_trip(); }
+  [[nodiscard]] Duration GetRoundTrip(RackId rack) const {
+    return paths_[rack].GetLatestDelay().round_trip();
+  }
   template <typename Visitor>
   void ForEachChannel(Visitor visit) const {
     channels_.ForEach(visit);
@@ -160,7 +162,7 @@ class Ingress {
   // Of a channel that has not been used yet.
   uint64_t first_sequence_ = 1;
   RackWindow::Common common_window_{context_.config.host_ports.size() * ledger_.min_packet_count()};
-  ReorderWindow::Common common_reorder_window_;
+  PerClass<ReorderWindow::Common> common_reorder_windows_;
   std::vector<Rack> paths_;
   // The rack that EndPeriod has examined last.
   size_t polled_rack_ = 0;

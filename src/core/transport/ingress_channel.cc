@@ -23,11 +23,12 @@ IngressChannel::IngressChannel(const Environment& environment, ChannelKey key,
       accounts_(accounts),
       identity_(identity),
       path_(path),
+      class_path_(path.GetClassPath(key.traffic_class)),
       unsettled_classes_(unsettled_classes),
       destination_(key.host),
       traffic_class_(key.traffic_class),
-      window_(context_.limits, path.delay, context_.config.settings.congestion_control),
-      loss_timer_(context_, path.delay, path.reorder_window),
+      window_(context_.limits, class_path_.delay, context_.config.settings.congestion_control),
+      loss_timer_(context_, class_path_.delay, class_path_.reorder_window),
       give_up_timer_(context_.limits, environment.stalls, context_.now),
       queue_(context_.limits.host_mtu, &environment.sender_pool) {
   window_.Restore(identity.window, context_.now);
@@ -40,7 +41,8 @@ void IngressChannel::Enqueue(Packet* packet) {
     give_up_timer_.Reset(context_.now);
     window_.DeferPause();
     // The report ends a pause that remains, if the queue that caused it is gone.
-    if (window_.GetSendTime() > context_.now + path_.delay.GetNominalRoundTrip()) RequestAck();
+    if (window_.GetSendTime() > context_.now + class_path_.delay.GetNominalRoundTrip())
+      RequestAck();
   }
   packet->queue_time = context_.now;
   Account& account = accounts_[packet->source_port];
@@ -58,7 +60,7 @@ size_t IngressChannel::GetMaxHeldSize(const Account& account) const {
   // A few racks that are short of CPU time must not stop the traffic to the others.
   if (path_.window.is_late() && !context_.overload.is_fabric_overloaded()) return SIZE_MAX;
   const SwitchLimits& limits = context_.limits;
-  const double scale = path_.delay.GetBufferScale(limits);
+  const double scale = class_path_.delay.GetBufferScale(limits);
   if (scale == 1) return 0;
   const size_t size = std::min(static_cast<size_t>(scale * limits.ingress_buffer_size),
                                limits.sequence_window * limits.host_mtu);
@@ -180,7 +182,7 @@ void IngressChannel::SendNewPacket() {
   AddSentPacket(packet, identity_.next_sequence++);
   CommitSequence(
       *context_.custody, *packet, identity_.target,
-      context_.now - packet->queue_time > kEcnRoundTrips * path_.delay.GetNominalRoundTrip());
+      context_.now - packet->queue_time > kEcnRoundTrips * class_path_.delay.GetNominalRoundTrip());
   Transmit(*packet);
   if (const Packet* next = queue_.PredictNextPacket()) {
     next->PrefetchHeaderAndTrailer();
@@ -238,7 +240,7 @@ void IngressChannel::Transmit(Packet& packet) {
   turn_size_ += packet.ip_size;
   loss_timer_.RestartProbeTimer();
   is_request_deferred_ = false;
-  window_.RecordSent(packet.ip_size, context_.now, path_.delay.round_trip());
+  window_.RecordSent(packet.ip_size, context_.now, class_path_.delay.round_trip());
   // The previous copy has not left this switch yet, and stands in for a new one.
   if (packet.reference_count > 1) return;
 
@@ -256,7 +258,7 @@ void IngressChannel::Transmit(Packet& packet) {
       context_.counters.links[packet.hop.port].tx_retransmitted_packets.Add(packet.packet_count);
   }
   ++packet.reference_count;
-  router_.SendData(&packet, path_.delay.GetTiming(), packet.is_retransmitted);
+  router_.SendData(&packet, class_path_.delay.GetTiming(), packet.is_retransmitted);
 }
 
 void IngressChannel::RequestAck() {

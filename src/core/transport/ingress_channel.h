@@ -121,7 +121,7 @@ class IngressChannel {
   void HandleUntrustedRoute() { give_up_timer_.AdvanceCheck(); }
   // Call before an idle channel is destroyed.
   void SaveWindow() {
-    identity_.window = window_.Save(context_.now, path_.delay.mean_round_trip());
+    identity_.window = window_.Save(context_.now, class_path_.delay.mean_round_trip());
   }
 
   // Takes a charged packet of an earlier process: sent ones by sequence, then the others in order.
@@ -235,6 +235,7 @@ class IngressChannel {
   std::span<Account> accounts_;
   ChannelIdentity& identity_;
   RackPath& path_;
+  ClassPath& class_path_;
   // Of the destination.
   ClassSet& unsettled_classes_;
   ClassOrder* class_order_ = nullptr;

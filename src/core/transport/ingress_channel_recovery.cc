@@ -52,7 +52,7 @@ void IngressChannel::HandleAck(const Ack& ack) {
   identity_.replaced_owner = 0;
   egress_mtu_ = ack.host_mtu;
   const SwitchLimits& limits = context_.limits;
-  const double scale = std::min(path_.delay.GetBufferScale(limits), limits.max_grant_scale);
+  const double scale = std::min(class_path_.delay.GetBufferScale(limits), limits.max_grant_scale);
   grant_ = static_cast<uint32_t>(std::clamp<double>(ack.grant * scale, 1, limits.sequence_window));
   reported_grant_ = ack.grant;
   const TimePoint echoed_send_time = ack.arrival_count > 0 ? RecordEcho(ack) : TimePoint::min();
@@ -66,8 +66,8 @@ void IngressChannel::HandleAck(const Ack& ack) {
     const bool is_marked =
         is_remote() && (ack.has_overload_mark || context_.overload.is_overloaded());
     path_.window.RecordReport(flight_count - path_.window.flight_count(), is_marked,
-                              context_.now - echoed_send_time, path_.delay.GetTargetRoundTrip(),
-                              context_.now);
+                              context_.now - echoed_send_time,
+                              class_path_.delay.GetTargetRoundTrip(), context_.now);
   }
   const bool has_resolved = ReleaseResolvedPackets(ack, ends.resolved);
   // News of earlier copies must not postpone the request for one that is still missing.
@@ -82,10 +82,11 @@ void IngressChannel::HandleAck(const Ack& ack) {
 // Takes the report's delay samples, and returns the send time that it echoes.
 TimePoint IngressChannel::RecordEcho(const Ack& ack) {
   const TimePoint send_time = context_.DecodeChannelTimestamp(ack.echoed_timestamp);
-  path_.delay.RecordEcho(send_time, context_.now, ack.mean_queue_delay, ack.has_overload_mark);
+  class_path_.delay.RecordEcho(send_time, context_.now, ack.mean_queue_delay,
+                               ack.has_overload_mark);
   loss_timer_.RecordArrival(send_time);
   if (!is_remote()) return send_time;
-  const Duration mean_round_trip = path_.delay.mean_round_trip();
+  const Duration mean_round_trip = class_path_.delay.mean_round_trip();
   if (IsDraining() && !queue_.empty()) {
     window_.RecordBacklogArrivals(ack.arrival_count, ack.mean_queue_delay, context_.now,
                                   mean_round_trip);
@@ -132,7 +133,7 @@ bool IngressChannel::MarkReceivedPackets(const Ack& ack, uint64_t timed_end) {
     SetSendState(*unreceived_.RemoveAfter(previous), SendState::kReceived);
     packet->state_time = context_.now;
   }
-  path_.delay.RecordRoundTrips(round_trips);
+  class_path_.delay.RecordRoundTrips(round_trips);
   return unreceived_.size() < old_count;
 }
 
@@ -140,7 +141,7 @@ Duration IngressChannel::MeasureRoundTrip(const Packet& packet, const Ack& ack) 
   const Duration round_trip = context_.now - packet.state_time;
   // Sparse traffic has too few packets to compare hops by, and would pay a cache miss for each.
   if (ack.arrival_count > 1)
-    router_.RecordRoundTrip(destination_.rack, packet.hop.port, round_trip);
+    router_.RecordRoundTrip(destination_.rack, GetSchedulingClass(), packet.hop.port, round_trip);
   return round_trip;
 }
 
@@ -234,8 +235,9 @@ void IngressChannel::HandleTimers() {
 void IngressChannel::RequestAckIfAllowed() {
   loss_timer_.BackOffProbeTimer();
   if (router_.GetIncarnation(destination_.rack) == 0) return;
-  if (path_.request_budget.TryRequest(last_send_time_, loss_timer_.probe_time(),
-                                      context_.overload.is_fabric_overloaded(), context_.now)) {
+  if (class_path_.request_budget.TryRequest(last_send_time_, loss_timer_.probe_time(),
+                                            context_.overload.is_fabric_overloaded(),
+                                            context_.now)) {
     if (!queue_.empty()) requested_siblings_ = GetUnsettledSiblings();
     return RequestAck();
   }
@@ -247,7 +249,7 @@ void IngressChannel::RequestAckIfAllowed() {
 
 bool IngressChannel::ResumeRequest() {
   if (!is_request_deferred_) return true;
-  if (!sent_.empty() && !path_.request_budget.IsOvertaken(last_send_time_)) return false;
+  if (!sent_.empty() && !class_path_.request_budget.IsOvertaken(last_send_time_)) return false;
   is_request_deferred_ = false;
   loss_timer_.ResumeRequest();
   return true;
@@ -327,7 +329,7 @@ void IngressChannel::RecordOutage(RouteStatus route) {
   silence_time_ = context_.now;
   // The flight has grown for a round trip without reports, and a paused ToR will acknowledge all of
   // it at once. Keeping it would make the burst larger after each pause in a series.
-  window_.ShrinkToFlight(duration > 2 * path_.delay.round_trip() ? 0.5 : 1);
+  window_.ShrinkToFlight(duration > 2 * class_path_.delay.round_trip() ? 0.5 : 1);
 }
 
 void IngressChannel::GiveUpSentPackets(LossReason reason) {

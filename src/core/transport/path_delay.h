@@ -68,7 +68,7 @@ class PathDelay {
     return std::min(round_trip, max_sample_);
   }
 
-  // The rack's first answer precedes all data, and shows whether its path has long links.
+  // The rack's first answer shows whether its path has long links.
   void RecordAnswer(Duration round_trip) {
     if (std::exchange(has_answer_, true)) return;
     smoothed_ = unqueued_ = std::clamp(round_trip, limits_->round_trip, limits_->max_round_trip);

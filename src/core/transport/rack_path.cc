@@ -9,17 +9,27 @@ namespace {
 // An answer that is later than usual thus covers at most 45 periods. A packet that is sent 50 after
 // its destination's death must arrive, even after a wipe.
 constexpr int kMaxLateRoundTripPeriods = 20;
-// The same promise bounds the age of the evidence that replaces a first answer. The remainder is for
-// the map to report a later incarnation.
+// The same promise bounds the age of the evidence that replaces a first answer. The remainder is
+// for the map to report a later incarnation.
 constexpr int kMaxAliveAgePeriods = 30;
 // After this long without a request, the next one has no delay.
 constexpr int kRequestBackoffPeriods = 256;
 
 }  // namespace
 
+void RackPath::CreateClassPath(TrafficClass traffic_class) {
+  other_paths_[traffic_class] = std::make_unique<ClassPath>(
+      ClassPath{PathDelay(limits_), {limits_, common_reorder_windows_[traffic_class]}});
+  if (answered_incarnation != 0)
+    other_paths_[traffic_class]->delay.RecordAnswer(GetLatestDelay().GetNominalRoundTrip());
+}
+
 bool RackPath::RecordRoute(RouteStatus route, Incarnation advertised, TimePoint now) {
   if (route > std::exchange(route_status, route)) {
-    request_budget.Reset();
+    default_path_.request_budget.Reset();
+    for (const auto& path : other_paths_) {
+      if (path != nullptr) path->request_budget.Reset();
+    }
     if (is_trusted()) RequireAnswer(now);
   }
   if (advertised != 0 && advertised != advertised_incarnation) {
@@ -57,14 +67,18 @@ void RackPath::ForgetIncarnation(TimePoint now) {
   min_echo_time = now;
 }
 
-void RackPath::RecordAnswer(Incarnation incarnation, TimePoint send_time,
-                            const SwitchContext& context) {
+void RackPath::RecordAnswer(Incarnation incarnation, TrafficClass traffic_class,
+                            TimePoint send_time, const SwitchContext& context) {
+  const Duration round_trip = context.now - send_time;
+  ClassPath& path = GetClassPath(traffic_class);
+  PathDelay& delay = path.delay;
+  delay.RecordAnswer(round_trip);
+  path.request_budget.RecordEcho(send_time);
   if (send_time < min_echo_time) return;
+  latest_class_ = traffic_class;
   min_echo_time = send_time;
   answered_incarnation = incarnation;
   if (send_time >= required_echo_time) is_silent = false;
-  const Duration round_trip = context.now - send_time;
-  delay.RecordAnswer(round_trip);
   const Duration max_round_trip =
       std::max(kMaxLateRoundTripPeriods * context.limits.probe_period, delay.GetUsualRoundTrip());
   answer_deadline = send_time + 2 * std::min(delay.LimitSample(round_trip), max_round_trip) +

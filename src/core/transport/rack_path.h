@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "core/runtime/route_status.h"
@@ -10,6 +11,14 @@
 
 namespace suvi {
 
+// One class's view of the paths to a rack. It waits in other queues than the other classes, so it
+// shares no estimate or timer with them.
+struct ClassPath {
+  PathDelay delay;
+  ReorderWindow reorder_window;
+  RequestBudget request_budget;
+};
+
 // What an ingress ToR has learned about the paths to one rack, and about the ToR at their end.
 //
 // A first transmission is irrevocable: if its target is dead, the packet must be given up when the
@@ -18,8 +27,22 @@ namespace suvi {
 // restart, first transmissions need an answer, and go to the incarnation that sent it.
 struct RackPath {
   RackPath(const SwitchLimits& limits, RackWindow::Common& common_window,
-           ReorderWindow::Common& common_reorder_window)
-      : delay(limits), window(common_window), reorder_window(limits, common_reorder_window) {}
+           PerClass<ReorderWindow::Common>& common_reorder_windows)
+      : window(common_window),
+        limits_(limits),
+        common_reorder_windows_(common_reorder_windows),
+        default_path_{PathDelay(limits), {limits, common_reorder_windows[kDefaultClass]}} {}
+
+  // Creates it at the class's first use.
+  ClassPath& GetClassPath(TrafficClass traffic_class) {
+    if (traffic_class == kDefaultClass) return default_path_;
+    if (other_paths_[traffic_class] == nullptr) CreateClassPath(traffic_class);
+    return *other_paths_[traffic_class];
+  }
+  // Of the class that has answered last.
+  [[nodiscard]] const PathDelay& GetLatestDelay() const {
+    return (latest_class_ == kDefaultClass ? default_path_ : *other_paths_[latest_class_]).delay;
+  }
 
   // Call whenever either argument may have changed; they are as RecordRouter returns them. Returns
   // true once for each new incarnation that has a trusted route and has not answered.
@@ -38,14 +61,14 @@ struct RackPath {
   // The map or a refusal names another incarnation than the one that has answered.
   void ForgetIncarnation(TimePoint now);
   // `incarnation` has answered a record that was sent at `send_time`.
-  void RecordAnswer(Incarnation incarnation, TimePoint send_time, const SwitchContext& context);
+  void RecordAnswer(Incarnation incarnation, TrafficClass traffic_class, TimePoint send_time,
+                    const SwitchContext& context);
 
   [[nodiscard]] bool HasCapacity(TimePoint now) const {
-    return window.HasCapacity(now, delay.GetTargetRoundTrip());
+    return window.HasCapacity(now, GetLatestDelay().GetTargetRoundTrip());
   }
   [[nodiscard]] bool is_trusted() const { return route_status == RouteStatus::kTrusted; }
 
-  PathDelay delay;
   RackWindow window;
   // Until then, the latest answer allows first transmissions whatever the route and `is_silent`.
   TimePoint answer_deadline = TimePoint::min();
@@ -76,10 +99,18 @@ struct RackPath {
   bool is_incarnation_new = false;
   // AcceptAliveTime has been called.
   bool has_had_incarnation = false;
-  ReorderWindow reorder_window;
-  RequestBudget request_budget;
-  // The host ports whose channels `request_budget` has refused.
+  // The host ports with a channel that its RequestBudget has refused.
   std::vector<HostPortIndex> deferred_ports;
+
+ private:
+  void CreateClassPath(TrafficClass traffic_class);
+
+  const SwitchLimits& limits_;
+  PerClass<ReorderWindow::Common>& common_reorder_windows_;
+  TrafficClass latest_class_ = kDefaultClass;
+  // The ToR asks every rack in this class.
+  ClassPath default_path_;
+  PerClass<std::unique_ptr<ClassPath>> other_paths_;
 };
 
 }  // namespace suvi

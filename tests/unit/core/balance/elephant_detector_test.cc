@@ -21,10 +21,10 @@ bool SendFlowlet(ElephantDetector& detector, uint32_t packet_count) {
 }
 
 TEST(ElephantDetectorTest, CutsTheConfiguredShareOfSmallFlowsWhateverTheirSizes) {
-  for (const uint32_t max_packet_count : {8, 14, 20}) {
+  for (const uint32_t max_packet_count : {6, 8, 10}) {
     ElephantDetector detector;
     Random random(max_packet_count);
-    constexpr int kFlowletCount = 5000;
+    constexpr int kFlowletCount = 20000;
     int cut_count = 0;
     for (int index = 0; index < kFlowletCount; ++index) {
       cut_count += SendFlowlet(detector, 2 + random.DrawBelow(max_packet_count - 1)) ? 1 : 0;

@@ -46,7 +46,8 @@ class RecordingRouter : public RecordRouter {
     if (log != nullptr) log->push_back(last_record);
     context_.pool.Release(packet);
   }
-  void RecordRoundTrip(RackId /*rack*/, PortIndex /*port*/, Duration /*round_trip*/) override {
+  void RecordRoundTrip(RackId /*rack*/, TrafficClass /*traffic_class*/, PortIndex /*port*/,
+                       Duration /*round_trip*/) override {
     ++round_trip_count;
   }
 

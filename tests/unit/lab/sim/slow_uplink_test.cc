@@ -7,10 +7,10 @@ namespace suvi {
 namespace {
 
 // 80 flows offer 140% of one uplink's rate to a rack, whose other uplink gets `fault_row`.
-Duration MeasureLongestDeliveryGap(std::string_view fault_row) {
+Duration MeasureLongestDeliveryGap(std::string_view fault_row, uint64_t seed = 1) {
   Topology topology = BuildClos({2, 3, 2, 1, 4, Rate::FromBitsPerSecond(kLinkBps)});
   ApplyTestSettings(topology, {});
-  TestFabric fabric(topology);
+  TestFabric fabric(topology, {}, seed);
   FlowTable flows;
   for (HostIndex source = 4; source < 24; ++source) {
     for (HostIndex destination = 0; destination < 4; ++destination) {
@@ -25,7 +25,12 @@ Duration MeasureLongestDeliveryGap(std::string_view fault_row) {
 
 TEST(KnownIssueTest, VerySlowUplinkBesideAFullOneStallsFlowsNoLongerThanACut) {
   const Duration cut_gap = MeasureLongestDeliveryGap("0.1,cut,tor-0-0:agg-0-0,");
-  const Duration slow_gap = MeasureLongestDeliveryGap("0.1,set-rate,tor-0-0:agg-0-0,600kbit");
+  // A quarter of the seeds show no stall.
+  Duration slow_gap{};
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    slow_gap =
+        std::max(slow_gap, MeasureLongestDeliveryGap("0.1,set-rate,tor-0-0:agg-0-0,600kbit", seed));
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(ToSeconds(slow_gap), ToSeconds(cut_gap + 10 * kProbePeriod)),
                           "slow_gap");
 }
