@@ -94,7 +94,7 @@ void RunSealingBench(Duration duration, uint16_t base_port, const Settings& sett
     for (const SealingCase& sealing_case : kCases) {
       Topology topology = BuildTopology(sealing_case.machine_count, base_port, settings);
       topology.settings.underlay_mtu = settings.underlay_mtu.value_or(1500);
-      if (sealing_case.has_key) topology.key_file = key_path;
+      if (sealing_case.has_key) topology.key_files = {key_path};
       MeasureCase(sealing_case, topology, duration);
     }
   }

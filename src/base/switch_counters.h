@@ -102,12 +102,14 @@ enum class EventKind : uint8_t {
   kOverload,          // Traffic was throttled for `duration`, for lack of CPU time.
   kLinkMismatch,      // subject: the index in SwitchCounters::mismatches
   kLinkMtu,           // subject: PortIndex + (LinkCounters::underlay_mtu << 8)
+  kFenced,            // subject: the address of the machine to which the switch has moved
+  kReconfigured,      // The running process took another configuration.
 };
 template <>
 inline constexpr auto kEnumNames<EventKind> = std::to_array<std::string_view>(
     {"started", "link_up", "link_down", "link_degraded", "link_recovered", "stall",
      "fallback_ended", "host_connected", "host_disconnected", "hold_timeout", "overload",
-     "link_mismatch", "link_mtu"});
+     "link_mismatch", "link_mtu", "fenced", "reconfigured"});
 
 struct Event {
   TimePoint time;
@@ -351,6 +353,9 @@ struct SwitchCounters {
   // Gauge.
   SharedValue<TopologyMismatch> topology_mismatch;
   SharedRevision topology_revision;
+  // The newest move of this switch that it has heard of. It is fenced while that has another
+  // address than its own, also after a restart.
+  SharedValue<Placement> placement;
 
   std::array<SharedValue<bool>, kMaxHostsPerRack> is_host_connected;    // Gauges.
   std::array<SharedValue<bool>, kMaxHostsPerRack> is_host_port_failed;  // Gauges.

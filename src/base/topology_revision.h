@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/counter.h"
+#include "base/ids.h"
 
 namespace suvi {
 
@@ -14,6 +15,16 @@ struct TopologyRevision {
   uint32_t digest : 31 = 0;
   // A later `apply` has begun, so the switch may have, gain or lose links of another file.
   uint32_t is_changing : 1 = 0;
+};
+
+// Where a switch runs, and the generation of the file that moved it there. Of two instances of one
+// switch, that with the lower generation is fenced.
+struct alignas(uint64_t) Placement {
+  bool operator==(const Placement&) const = default;
+
+  // Zero if the switch has never moved.
+  uint32_t generation = 0;
+  Ipv4Address address = 0;
 };
 
 // A switch's revision, which changes without a new process.

@@ -41,10 +41,7 @@ class ApplyCommand : public TransactionCommand {
     const std::filesystem::path applied_path = run_directory() / kAppliedFileName;
     std::optional<PendingRunDirectoryFile> applied_file;
     if (ListMachines(change.target).size() > 1) {
-      // Another machine's topology file and key can be in another directory.
-      Topology applied = change.target;
-      applied.key_file = file_.key_file_text.value_or("");
-      applied_file.emplace(applied_path, FormatTopology(applied));
+      applied_file.emplace(applied_path, FormatPortableTopology(change.target));
     }
     reconfiguration.Apply([&](const std::string& switch_name, std::string_view action) {
       fmt::print("{} {}\n", switch_name, action);

@@ -37,6 +37,9 @@ OrderedJson DescribeEvent(const Fabric& fabric, SwitchId id, const Event& event)
       details["neighbor"] = get_neighbor_name(event.subject & 0xff);
       details["underlay_mtu"] = event.subject >> 8;
       break;
+    case EventKind::kFenced:
+      details["machine"] = FormatIpv4Address(event.subject);
+      break;
     case EventKind::kHostConnected:
     case EventKind::kHostDisconnected:
       details["ip"] = FormatIpv4Address(

@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/options.h"
+#include "management/topology/machine_changes.h"
 #include "management/topology/placement.h"
 #include "management/topology/placement_search.h"
 #include "management/topology/resolve.h"
@@ -28,6 +29,23 @@ constexpr auto kCountOptions = std::to_array<CountOption>({
      "Spines in each plane"},
     {"--hosts-per-rack", &ClosShape::hosts_per_rack, 1, kMaxHostsPerRack, "Hosts in each rack"},
 });
+
+void WarnOfSeparatingMachine(const Topology& topology) {
+  const std::vector<Ipv4Address> machines = ListSeparatingMachines(topology);
+  if (machines.empty()) return;
+  PrintWarning(fmt::format(
+      "the failure of machine {} would separate racks of the other machines; choose more "
+      "--aggs-per-pod or --spines-per-plane",
+      FormatIpv4Address(machines.front())));
+}
+
+// Calls `change` with each of `values`, and names `option` in its errors.
+void ApplyMachineOption(std::string_view option, const std::vector<std::string>& values,
+                        const std::function<void(std::string_view)>& change) try {
+  for (const std::string& value : values) change(value);
+} catch (const InputError& error) {
+  throw InputError(fmt::format("{}: {}", option, error.what()));
+}
 
 class GenerateCommand : public Command {
  public:
@@ -65,9 +83,11 @@ class GenerateCommand : public Command {
         ->type_name("PATH");
     AddSetOption(app, assignments_);
     app.add_flag("--explicit", is_explicit_, "List every switch and link, for editing");
+    AddChangeOptions(app);
   }
 
   ExitStatus Run() override {
+    if (!source_path_.empty()) return PrintNextFile();
     file_.shape = GetShape();
     for (const std::string& machine : machines_) {
       try {
@@ -84,18 +104,74 @@ class GenerateCommand : public Command {
       file_.settings = topology.settings =
           ResolveIntervals(topology, cores_per_machine_.value_or(kAssumedCoresPerMachine));
     }
-    if (const auto machines = ListSeparatingMachines(topology); !machines.empty()) {
-      PrintWarning(fmt::format(
-          "the failure of machine {} would separate racks of the other machines; choose more "
-          "--aggs-per-pod or --spines-per-plane",
-          FormatIpv4Address(machines.front())));
-    }
-    topology.key_file = file_.key_file;
+    WarnOfSeparatingMachine(topology);
+    topology.key_files.clear();
+    if (!file_.key_file.empty()) topology.key_files = {file_.key_file};
     fmt::print("{}", is_explicit_ ? FormatTopology(topology) : FormatClosFile(file_));
     return ExitStatus::kSuccess;
   }
 
  private:
+  // They exclude all options before them.
+  void AddChangeOptions(CLI::App& app) {
+    const std::vector<CLI::Option*> shape_options = app.get_options();
+    CLI::Option* source =
+        app.add_option("--from", source_path_, "Print this file with other machines")
+            ->type_name("FILE");
+    for (CLI::Option* option : shape_options) {
+      if (option != app.get_help_ptr()) source->excludes(option);
+    }
+    const auto add_option = [&](const char* name, std::vector<std::string>& values,
+                                const char* type_name, const char* description) {
+      app.add_option(name, values, description)
+          ->delimiter(',')
+          ->type_name(type_name)
+          ->needs(source);
+    };
+    add_option("--replace-machine", replaced_machines_, "OLD=NEW,...",
+               "Move all switches of OLD to NEW");
+    add_option("--add-machine", added_machines_, "ADDRESS,...", "Give it switches without hosts");
+    add_option("--remove-machine", removed_machines_, "ADDRESS,...",
+               "Move its switches to the other machines");
+  }
+
+  ExitStatus PrintNextFile() const {
+    const Topology source = LoadTopology(source_path_);
+    Topology topology = source;
+    // `auto` follows the placement, but a new machine must agree with the running ones.
+    if (ListMachines(source).size() > 1)
+      topology.settings.probe_period =
+          ResolveSettings(source, kAssumedCoresPerMachine).probe_period;
+    if (topology.generation == UINT32_MAX)
+      throw InputError("no generation follows that of the file");
+    if (topology.generation != 0) ++topology.generation;
+    ApplyMachineOption("--replace-machine", replaced_machines_, [&](std::string_view text) {
+      const size_t separator = text.find('=');
+      if (separator == std::string_view::npos)
+        throw InputError(fmt::format("expected OLD=NEW, got {}", Quote(text)));
+      ReplaceMachine(topology, ParseMachineAddress(text.substr(0, separator)),
+                     ParseMachineAddress(text.substr(separator + 1)));
+    });
+    ApplyMachineOption("--add-machine", added_machines_, [&](std::string_view text) {
+      AddMachine(topology, ParseMachineAddress(text));
+    });
+    std::vector<Ipv4Address> removed_addresses;
+    ApplyMachineOption("--remove-machine", removed_machines_, [&](std::string_view text) {
+      removed_addresses.push_back(ParseMachineAddress(text));
+    });
+    try {
+      RemoveMachines(topology, removed_addresses);
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("--remove-machine: {}", error.what()));
+    }
+    const std::string text = FormatPortableTopology(topology);
+    // Two TAP devices of one name may have come together.
+    ParseTopology(text, "the next file");
+    WarnOfSeparatingMachine(topology);
+    fmt::print("{}", text);
+    return ExitStatus::kSuccess;
+  }
+
   [[nodiscard]] ClosShape GetShape() const {
     ClosShape shape = preset_.value_or(ClosShape());
     std::vector<std::string_view> missing_options;
@@ -139,6 +215,10 @@ class GenerateCommand : public Command {
     }
   }
 
+  std::filesystem::path source_path_;
+  std::vector<std::string> replaced_machines_;
+  std::vector<std::string> added_machines_;
+  std::vector<std::string> removed_machines_;
   ClosFile file_;
   std::optional<ClosShape> preset_;
   std::array<std::optional<uint32_t>, kCountOptions.size()> counts_;
@@ -154,7 +234,8 @@ class GenerateCommand : public Command {
 };
 
 const CommandRegistration<GenerateCommand> kRegistration(
-    CommandGroup::kFiles, "generate", "Print the topology file of a Clos fabric");
+    CommandGroup::kFiles, "generate",
+    "Print the topology file of a Clos fabric, or the next one of any");
 
 }  // namespace
 }  // namespace suvi

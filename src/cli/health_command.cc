@@ -65,6 +65,8 @@ std::optional<OrderedJson> FindProblem(const Fabric& fabric, SwitchId id) {
                     fmt::format("has run no batch for {:.1f} s", ToSeconds(*duration)));
   }
   const SwitchCounters& counters = fabric.GetSharedState(id).counters();
+  if (const std::string cause = DescribeFence(fabric, id); !cause.empty())
+    return describe("fenced", cause);
   for (size_t port = 0; port < node.host_ports.size(); ++port) {
     if (!counters.is_host_port_failed[port].Get()) continue;
     return describe("port_failed",
@@ -188,7 +190,7 @@ OrderedJson DescribeHealth(const Fabric& fabric) {
   // A stopped switch explains its neighbors' links, so it comes first.
   std::stable_partition(problems.begin(), problems.end(), [](const OrderedJson& problem) {
     return problem["cause"] == "dead" || problem["cause"] == "paused" ||
-           problem["cause"] == "unresponsive";
+           problem["cause"] == "unresponsive" || problem["cause"] == "fenced";
   });
   return {{"healthy", problems.empty()},
           {"version", FormatVersion(GetVersionNumber())},

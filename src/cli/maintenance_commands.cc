@@ -8,32 +8,42 @@
 namespace suvi {
 namespace {
 
+void AddTargetOptions(CLI::App& app, std::string& target, bool& selects_machine) {
+  CLI::App* targets = app.add_option_group("Target")->require_option(1);
+  targets->add_option("TARGET", target, "A switch, or a link A:B");
+  targets->add_flag("--machine", selects_machine, "Every local switch without host ports");
+}
+
 class DrainCommand : public TransactionCommand {
  public:
   explicit DrainCommand(CLI::App& app) : TransactionCommand(app) {
-    app.add_option("TARGET", target_, "A switch, or a link A:B")->required();
+    AddTargetOptions(app, target_, selects_machine_);
   }
 
  private:
   void RunTransaction(Transaction& transaction) override {
+    if (selects_machine_) return DrainMachine(transaction);
     DrainTraffic(transaction, ParseDrainTarget(transaction.fabric(), target_));
   }
 
   std::string target_;
+  bool selects_machine_ = false;
 };
 
 class UndrainCommand : public FabricCommand {
  public:
   explicit UndrainCommand(CLI::App& app) : FabricCommand(app) {
-    app.add_option("TARGET", target_, "A switch, or a link A:B")->required();
+    AddTargetOptions(app, target_, selects_machine_);
   }
 
  private:
   void RunOnFabric(const Fabric& fabric) override {
-    UndrainTraffic(fabric, ParseDrainTarget(fabric, target_));
+    UndrainTraffic(fabric, selects_machine_ ? ListTransitTargets(fabric)
+                                            : std::vector{ParseDrainTarget(fabric, target_)});
   }
 
   std::string target_;
+  bool selects_machine_ = false;
 };
 
 class RestartCommand : public TransactionCommand {

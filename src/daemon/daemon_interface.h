@@ -16,14 +16,17 @@
 //     The SwitchView of core/switch/inspection.h, with the same field names. A Rate field gains the
 //     suffix _bps, a Duration field gains _s, and an empty optional is null.
 //   {"command": "inspect_map"}
-//     The FabricMap: {"switches": [{"label": N, "is_drained": B, "rack_count": N, "host_count": N,
-//     "sequence": N, "generation": N, "digest": N, "is_changing": B, "links": [{"neighbor": LABEL,
-//     "grade": N},
+//     The FabricMap: {"switches": [{"label": N, "address": N, "is_drained": B, "rack_count": N,
+//     "host_count": N, "sequence": N, "generation": N, "digest": N, "is_changing": B, "links":
+//     [{"neighbor": LABEL, "grade": N},
 //     ...]}, ...]}. A grade is the LinkGrade that this end of the link has flooded. A link can also
 //     have "is_formerly_drained": true.
 //   {"command": "drain_by_proxy", "switches": [{"label": N, "is_drained": B,
 //    "links_in_service": [[NEIGHBOR_LABEL, B], ...]}, ...]}
 //     Calls FabricMap::FloodDrainsByProxy for each, and responds {"has_changed": B}.
+//   {"command": "reconfigure"}
+//     Renames the switch's update file to its config file, takes the live fields from it, and
+//     responds {"is_applied": true}; or false, if that configuration needs a new process.
 //   {"command": "inspect_port", "host_port": N}
 //     {"is_open": B, "is_tap": B, "has_tap_device": B, "read_size": N, "max_unread_size": N}. The
 //     sizes are of the host's frames with their length prefixes: those that the core has taken, and
@@ -79,6 +82,9 @@ inline constexpr const char* kGraphFileName = "fabric.graph";
 
 inline std::string GetConfigFileName(const std::string& switch_name) {
   return switch_name + ".json";
+}
+inline std::string GetUpdateFileName(const std::string& switch_name) {
+  return switch_name + ".update";
 }
 inline std::string GetStateFileName(const std::string& switch_name) {
   return switch_name + ".state";

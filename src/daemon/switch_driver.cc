@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/system_time.h"
+#include "core/link/link_terms.h"
 #include "core/runtime/packet.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/holder/holder_requests.h"
@@ -38,8 +39,8 @@ TimePoint WaitForOtherSwitches() {
 
 }  // namespace
 
-SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state,
-                           CustodyMemory* custody_memory, ProcessState inherited_state)
+SwitchDriver::SwitchDriver(SwitchConfig& config, SharedState state, CustodyMemory* custody_memory,
+                           ProcessState inherited_state)
     : config_(config),
       state_(state),
       links_(config, state.counters().ignored_datagrams),
@@ -56,9 +57,22 @@ SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state,
              .kept_connections = ListKeptConnections()},
             &heartbeat_.state()) {
   heartbeat_.FinishStart();
+  links_.SetStrayHelloHandler(std::bind_front(&SwitchDriver::AnswerStrayHello, this));
   if (const std::string reason = core_.discard_reason(); !reason.empty()) {
     PrintWarning("starting without the stored state: " + reason);
   }
+}
+
+// A replay with a forged source gets as many replies as the links' own handshakes could cause.
+std::optional<std::vector<uint8_t>> SwitchDriver::AnswerStrayHello(Bytes datagram,
+                                                                   Ipv4Address source) {
+  if (const TimePoint now = GetMonotonicTime(); now >= stray_hello_refill_time_) {
+    stray_hello_refill_time_ = now + config_.probe_period();
+    stray_hello_budget_ = config_.ports.size();
+  }
+  if (stray_hello_budget_ == 0) return std::nullopt;
+  --stray_hello_budget_;
+  return BuildMoveNotice(config_, state_.counters().topology_revision, datagram, source);
 }
 
 PortStorage SwitchDriver::GetPortStorage(HostPortIndex port) {

@@ -23,8 +23,8 @@ namespace suvi {
 // HeartbeatThread. The working directory must be the run directory.
 class SwitchDriver final : private SwitchOutput {
  public:
-  // `config` must outlive the object.
-  SwitchDriver(const SwitchConfig& config, SharedState state, CustodyMemory* custody_memory,
+  // `config` must outlive the object, which changes its live fields on request.
+  SwitchDriver(SwitchConfig& config, SharedState state, CustodyMemory* custody_memory,
                ProcessState inherited_state);
 
   // Runs batches until a signal or a handover ends the process.
@@ -68,6 +68,9 @@ class SwitchDriver final : private SwitchOutput {
   [[nodiscard]] bool HasPendingHostWork() const;
 
   void HandleRequest(const nlohmann::json& request, ControlConnection& connection);
+  // Returns false, and changes nothing, if the configuration needs a new process.
+  bool Reconfigure();
+  std::optional<std::vector<uint8_t>> AnswerStrayHello(Bytes datagram, Ipv4Address source);
   nlohmann::json ExchangeEchoes(const nlohmann::json& request);
   // Once a prefix has moved; see SourcePermits.
   void RecordInputEnds();
@@ -88,7 +91,7 @@ class SwitchDriver final : private SwitchOutput {
   void CaptureFrame(HostPortIndex port, bool is_outgoing, Bytes frame, size_t packet_count);
   void CaptureBytes(CapturePoint point, bool is_outgoing, Bytes bytes);
 
-  const SwitchConfig& config_;
+  SwitchConfig& config_;
   SharedState state_;
   // The UDP endpoint is bound first: if another process has it, its Unix sockets stay intact.
   LinkSockets links_;
@@ -106,6 +109,9 @@ class SwitchDriver final : private SwitchOutput {
   size_t reload_count_ = 0;
   // The last SourcePermits::step_count for which each port has an input end.
   uint64_t recorded_step_count_ = 0;
+  // The hellos from unknown sources that may still be checked before stray_hello_refill_time_.
+  size_t stray_hello_budget_ = 0;
+  TimePoint stray_hello_refill_time_;
 };
 
 }  // namespace suvi

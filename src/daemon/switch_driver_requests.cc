@@ -6,8 +6,11 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "base/text_file.h"
+#include "core/config/live_fields.h"
 #include "core/routing/route_table.h"
 #include "daemon/control/inspection_json.h"
+#include "daemon/control/switch_config_json.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/handover/handover_channel.h"
 #include "daemon/io/failed_host_port.h"
@@ -38,6 +41,7 @@ nlohmann::json FormatMapJson(const FabricMap& map) {
       if (is_marked) links.back()["is_formerly_drained"] = true;
     }
     switches.push_back({{"label", node.label},
+                        {"address", node.placement.address},
                         {"is_drained", node.is_transit_drained},
                         {"rack_count", node.rack_count},
                         {"host_count", node.host_count},
@@ -73,6 +77,10 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
           {entry.at("label"), entry.at("is_drained"), entry.at("links_in_service")});
     }
     connection.Respond({{"has_changed", has_changed}});
+  } else if (command == "reconfigure") {
+    // The command may have rolled back while this process was paused.
+    if (connection.IsAbandoned()) return connection.Close();
+    connection.Respond({{"is_applied", Reconfigure()}});
   } else if (command == "inspect_port") {
     const size_t port = GetIndexField(request, "host_port", hosts_.size());
     connection.Defer([this, port, &connection] {
@@ -112,6 +120,16 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
   } else {
     throw InputError(fmt::format("unknown command \"{}\"", command));
   }
+}
+
+bool SwitchDriver::Reconfigure() {
+  const std::string path = GetUpdateFileName(config_.name);
+  const SwitchConfig next = ParseSwitchConfigJson(ReadTextFile(path));
+  if (!DiffersOnlyInLiveFields(config_, next) || !core_.CanReconfigure(next)) return false;
+  std::filesystem::rename(path, GetConfigFileName(config_.name));
+  links_.UpdateNeighbors([&] { CopyLiveFields(next, config_); });
+  core_.Reconfigure(config_);
+  return true;
 }
 
 void SwitchDriver::RecordInputEnds() {

@@ -1,5 +1,6 @@
 #include "emulation/emulated_switch.h"
 
+#include "core/config/live_fields.h"
 #include "core/switch/switch_core.h"
 #include "emulation/delay_line.h"
 #include "emulation/emulated_wires.h"
@@ -35,7 +36,7 @@ struct EmulatedSwitch::Parts {
     wires.waits().Attach(core.waits());
   }
 
-  const SwitchConfig config;
+  SwitchConfig config;
   SharedState state;
   SwitchScheduler scheduler;
   EmulatedWires wires;
@@ -186,6 +187,19 @@ TimePoint EmulatedSwitch::FinishBatch() {
   parts.earliest_time = scheduler().GetEarliestTime();
   parts.wires.recorder().FinishBatch(std::max(deadline, parts.earliest_time));
   return deadline;
+}
+
+bool EmulatedSwitch::CanReconfigure(const SwitchConfig& config) const {
+  return parts_->core.limits().HasBuffersFor(config);
+}
+
+void EmulatedSwitch::Reconfigure(const SwitchConfig& config) {
+  Parts& parts = *parts_;
+  CopyLiveFields(config, parts.config);
+  parts.state.UpdateLinks(config);
+  parts.scheduler.UpdateRates(config);
+  parts.wires.waits().UpdateLinks();
+  parts.core.Reconfigure(config);
 }
 
 void EmulatedSwitch::CheckInheritedState(const SwitchConfig& config,

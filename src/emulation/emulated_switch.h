@@ -91,6 +91,12 @@ class EmulatedSwitch {
   void SetClassPlan(ClassPlan plan);
   [[nodiscard]] const ClassPlan& class_plan() const;
 
+  // Between batches: whether Reconfigure is as good as a handover to a process with `config`, which
+  // differs from the running one only in the fields of CopyLiveFields.
+  [[nodiscard]] bool CanReconfigure(const SwitchConfig& config) const;
+  // Takes those fields. Sessions, routes and packets stay.
+  void Reconfigure(const SwitchConfig& config);
+
   // For a handover, between batches.
   [[nodiscard]] std::vector<HostConnectionState> ListConnections() const;
 

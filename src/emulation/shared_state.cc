@@ -21,6 +21,14 @@ bool HasPortSubject(EventKind kind) {
          kind == EventKind::kLinkMtu;
 }
 
+// A value that a fault has set stays.
+void FollowConfiguration(Rate previous_rate, Duration previous_delay, const PortConfig& link,
+                         WireControl& control) {
+  if (control.rate_bps.Get() == previous_rate.bits_per_second())
+    control.rate_bps.Set(link.rate.bits_per_second());
+  if (control.delay_ns.Get() == previous_delay.count()) control.delay_ns.Set(link.delay.count());
+}
+
 }  // namespace
 
 struct SharedState::PortState {
@@ -111,6 +119,16 @@ void SharedState::Reconfigure(const SwitchConfig& config) const {
   generation.Add();
 }
 
+void SharedState::UpdateLinks(const SwitchConfig& config) const {
+  for (size_t port = 0; port < config.ports.size(); ++port) {
+    const PortConfig& link = config.ports[port];
+    ConfiguredLink& configured = header_->links[port];
+    FollowConfiguration(configured.rate, configured.delay, link, GetWireControl(port));
+    configured.rate = link.rate;
+    configured.delay = link.delay;
+  }
+}
+
 void SharedState::ForgetRemovedLinks() const {
   for (size_t port = header_->port_count; port < kMaxLinksPerSwitch; ++port) {
     if (!header_->links[port].is_valid.Get()) continue;
@@ -195,12 +213,7 @@ void SharedState::WritePort(PortIndex port, const PortConfig& link,
   ConfiguredLink& configured = header_->links[port];
   configured.is_valid.Set(false);
   WireControl control = previous.control;
-  if (control.rate_bps.Get() == previous.link.rate.bits_per_second()) {
-    control.rate_bps.Set(link.rate.bits_per_second());
-  }
-  if (control.delay_ns.Get() == previous.link.delay.count()) {
-    control.delay_ns.Set(link.delay.count());
-  }
+  FollowConfiguration(previous.link.rate, previous.link.delay, link, control);
   GetWireControl(port) = control;
   GetWireCounters(port) = previous.wire_counters;
   counters().links[port] = previous.link_counters;

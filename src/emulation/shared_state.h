@@ -161,6 +161,8 @@ class SharedState {
   // fault has set stays. A link that `config` lacks moves to an unused port, from which a later
   // call restores it. The switch must not run meanwhile.
   void Reconfigure(const SwitchConfig& config) const;
+  // As Reconfigure for a `config` with the same links, while the switch runs.
+  void UpdateLinks(const SwitchConfig& config) const;
   // Makes each link that Reconfigure has removed a new one if it returns.
   void ForgetRemovedLinks() const;
   // Calls `access` again if a Reconfigure has changed the ports meanwhile.

@@ -72,10 +72,17 @@ WaitRecorder::WaitRecorder(const SwitchConfig& config, SharedState state)
       hosts_(config.host_ports.size()),
       coverages_(kCoverageCount) {
   for (size_t port = 0; port < links_.size(); ++port) {
-    links_[port].transfer_time = config.ports[port].rate.GetTransferTime(config.settings.host_mtu);
-    links_[port].delay = config.ports[port].delay;
     links_[port].echo_count = state.GetWireCounters(port).echo_count.Get();
     links_[port].underlay_delay_ns = state.GetWireCounters(port).underlay_delay_ns.Get();
+  }
+  UpdateLinks();
+}
+
+void WaitRecorder::UpdateLinks() {
+  for (size_t port = 0; port < links_.size(); ++port) {
+    links_[port].transfer_time =
+        config_.ports[port].rate.GetTransferTime(config_.settings.host_mtu);
+    links_[port].delay = config_.ports[port].delay;
   }
 }
 

@@ -21,6 +21,8 @@ class WaitRecorder final : public WaitListener {
 
   // Call once, before the first batch.
   void Attach(WaitReporter& reporter);
+  // Reads the links' rates and delays from the configuration again.
+  void UpdateLinks();
   void BeginBatch(TimePoint now);
 
   void HandleWait(const WaitSample& sample) override;

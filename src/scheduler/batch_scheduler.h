@@ -49,6 +49,10 @@ class BatchScheduler {
   [[nodiscard]] Duration interval() const { return interval_; }
   [[nodiscard]] Duration GetCycleDuration() const { return cycle_interval_count_ * interval_; }
   void SetInterval(Duration interval);
+  void SetPortRates(std::vector<Rate> port_rates) {
+    port_rates_ = std::move(port_rates);
+    SetInterval(interval());
+  }
 
   // `wake_delay` is the time by which the batch's timer was late, if a timer started it.
   void BeginBatch(TimePoint now, std::optional<Duration> wake_delay);

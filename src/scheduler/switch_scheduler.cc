@@ -29,6 +29,10 @@ SwitchScheduler::SwitchScheduler(const SwitchConfig& config)
   }
 }
 
+void SwitchScheduler::UpdateRates(const SwitchConfig& config) {
+  batches_.SetPortRates(ListPortRates(config));
+}
+
 void SwitchScheduler::BeginBatch(TimePoint now, Duration batch_interval,
                                  std::optional<Duration> wake_delay) {
   now_ = now;

@@ -12,6 +12,7 @@ class SwitchScheduler {
  public:
   explicit SwitchScheduler(const SwitchConfig& config);
 
+  void UpdateRates(const SwitchConfig& config);
   [[nodiscard]] BatchScheduler& batches() { return batches_; }
 
   // `wake_delay` is as for BatchScheduler::BeginBatch.

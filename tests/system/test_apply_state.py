@@ -19,7 +19,7 @@ def test_rollback_restores_drains_faults_and_counters(make_fabric: MakeFabric) -
     before = fabric.query("stats")["links"]
     pid_path = delay_successor(suvi)
     links = [{"link": link, "rate": "20Mbit", "delay": "200us"} for link in LINKS[:-1]]
-    with spawn_apply(fabric, links=links) as process:
+    with spawn_apply(fabric, links=links, settings={"hold_timeout": "50s"}) as process:
         read_pid(pid_path)
         process.terminate()
         assert "previous topology again" in process.communicate()[0]

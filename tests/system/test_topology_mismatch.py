@@ -109,18 +109,21 @@ def test_tor_on_another_machine_than_in_the_senders_file_gets_no_packet(
                                              [*other_racks, ("tor-moved", 2, 1)])
     first.run("fault", "kill", "tor-moved")
     assert_packets_are_given_up(second, outdated)
-    for machine in (second, outdated):
-        wait_for_problem(machine, "link_down", "the first 4 racks' names and machines")
+    wait_for_problem(second, "topology_mismatch", "on another machine than its file names")
 
 
-def test_tors_on_distant_machines_with_other_racks_do_not_meet(
+def test_tors_on_distant_machines_with_other_racks_get_no_packet(
         make_fabric: Callable[[], Fabric]) -> None:
     racks = [*COMMON_RACKS, ("tor-d", 3, 1)]
     machines = start_machines(make_fabric, *([*racks, ("tor-moved", index, 1)]
                                              for index in (0, 0, 3, 3)))
-    wait_for_problem(machines[1], "link_down", "the first 5 racks' names and machines")
-    assert_delivery(machines[1].connect_host(1), machines[0].connect_host(4), packet_count=200)
-    assert_delivery(machines[2].connect_host(2), machines[3].connect_host(4), packet_count=200)
+    for machine in machines[1:3]:
+        wait_for_problem(machine, "topology_mismatch", "two running instances of tor-moved")
+    receivers = [machines[index].connect_host(4) for index in (0, 3)]
+    for index in (1, 2):
+        machines[index].connect_host(index).send_udp(receivers[0].ip, b"packet")
+        wait_until(lambda: count_given_up(machines[index], "hold_timeout") == 1)
+    assert [machine.get_totals()["delivered"] for machine in machines] == 4 * [0]
 
 
 def start_tor_on_two_machines(make_fabric: Callable[[], Fabric]) -> list[Fabric]:

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "base/random.h"
+#include "base/topology_revision.h"
 #include "base/units.h"
 #include "core/config/address_plan.h"
 #include "core/config/class_plan.h"
@@ -20,6 +21,8 @@ namespace suvi {
 class ConfiguredGraph;
 
 struct Endpoint {
+  bool operator==(const Endpoint&) const = default;
+
   Ipv4Address address = 0;
   uint16_t port = 0;
 };
@@ -37,8 +40,6 @@ struct PortConfig {
   bool is_uplink = false;
   // That of the link's end which is no ToR, or 0 if both are.
   int send_group = 0;
-  // The neighbor's SwitchConfig::machine_first_rack, according to this switch's topology file.
-  RackId neighbor_first_rack = 0;
 };
 
 struct HostPortConfig {
@@ -51,13 +52,11 @@ struct HostPortConfig {
 // retrans_time_ms, by default 1 s, which its timer wheel rounds up by at most 80 ms.
 inline constexpr Duration kArpRetryInterval = std::chrono::milliseconds(1100);
 
-// Differs between two machines that run the same racks, and between two that use one address behind
-// NAT. `first_rack` is SwitchConfig::machine_first_rack. Zero is the machine of a file that names
-// none.
-inline uint32_t HashMachine(Ipv4Address address, RackId first_rack) {
-  if (address == INADDR_LOOPBACK && first_rack == 0) return 0;
-  return static_cast<uint32_t>(MixBits(uint64_t{address} << 32 | first_rack));
-}
+// `suvi apply` has moved the switch `label` to another machine.
+struct SwitchMove {
+  SwitchLabel label = 0;
+  Placement placement;
+};
 
 // All zero without a key file.
 using FabricKey = std::array<uint8_t, 32>;
@@ -83,14 +82,15 @@ struct SwitchConfig {
   std::vector<PortConfig> ports;
   std::vector<HostPortConfig> host_ports;
   AddressPlan addresses;
-  // Element N is a hash of the names of the ToRs 0 to N, in order, and of which share a machine.
+  // Element N is a hash of the names of the ToRs 0 to N, in order.
   std::vector<uint32_t> rack_list_hashes;
-  // The lowest rack on this switch's machine, or the rack count if it has none.
-  RackId machine_first_rack = 0;
-  // HashMachine of each rack's machine, according to this switch's file. Only a ToR has them.
-  std::vector<uint32_t> rack_machine_hashes;
   // May be null. It is stored apart from the rest, since a change of it needs no new process.
   std::shared_ptr<const ConfiguredGraph> graph;
+  // The address of each rack's machine, according to this switch's file. Only a ToR has them.
+  std::vector<Ipv4Address> rack_machines;
+  // The last move of each switch that has moved. One takes effect when this machine's
+  // TopologyRevision has reached its generation, so a rollback leaves none behind.
+  std::vector<SwitchMove> moves;
   Settings settings;
   // As of the start. A running switch reads SwitchContext::classes, which can change.
   ClassPlan classes;
@@ -103,8 +103,9 @@ struct SwitchConfig {
   int diameter = kMaxHopCount;
   // The most packets of a run that this ToR makes. Every switch takes runs of any size.
   uint32_t max_run_packet_count = 1;
-  // A hash of the key file, from which all session keys are derived.
+  // Hashes of the key files. The switch sends under the first, and accepts either.
   FabricKey key{};
+  FabricKey second_key{};
   // Keys the nonces of sessions. A real driver fills it from the kernel for each start, and never
   // stores it. The simulator leaves it zero, so that a seed replays a run.
   std::array<uint8_t, 32> entropy{};

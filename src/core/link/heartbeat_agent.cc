@@ -34,12 +34,11 @@ Mac ComputeMac(Bytes key, Bytes datagram) {
   return mac;
 }
 
-auto DeriveKey(const SwitchConfig& config, SwitchLabel sender, SwitchLabel receiver) {
+auto DeriveKey(const FabricKey& key, SwitchLabel sender, SwitchLabel receiver) {
   std::array<uint8_t, 2 * sizeof(SwitchLabel)> labels{};
   StoreInteger<SwitchLabel>(labels.data(), sender);
   StoreInteger<SwitchLabel>(&labels[sizeof(SwitchLabel)], receiver);
-  return ComputeKeyedHash<crypto_shorthash_KEYBYTES>(config.key, HashPurpose::kHeartbeatKey,
-                                                     {labels});
+  return ComputeKeyedHash<crypto_shorthash_KEYBYTES>(key, HashPurpose::kHeartbeatKey, {labels});
 }
 
 }  // namespace
@@ -54,8 +53,10 @@ HeartbeatAgent::HeartbeatAgent(const SwitchConfig& config, HeartbeatState& state
       period_(config.probe_period()) {
   peers_.reserve(config.ports.size());
   for (const PortConfig& port : config.ports) {
-    peers_.push_back({DeriveKey(config, config.label, port.neighbor_label),
-                      DeriveKey(config, port.neighbor_label, config.label)});
+    const FabricKey& second_key = config.second_key != FabricKey{} ? config.second_key : config.key;
+    peers_.push_back({DeriveKey(config.key, config.label, port.neighbor_label),
+                      {DeriveKey(config.key, port.neighbor_label, config.label),
+                       DeriveKey(second_key, port.neighbor_label, config.label)}});
   }
   state.wake_time.Set(now + state.GetStreamDelay());
 }
@@ -89,8 +90,10 @@ void HeartbeatAgent::HandleDatagram(PortIndex port, Bytes datagram, TimePoint ar
   const Peer& peer = peers_[port];
   // It is another copy of a stream.
   if (heartbeat->timestamp == peer.received_timestamp) return;
-  const Mac mac = ComputeMac(peer.incoming_key, datagram);
-  if (sodium_memcmp(mac.data(), &datagram[kHeartbeatBodySize], mac.size()) != 0) {
+  if (std::ranges::none_of(peer.incoming_keys, [&](const Key& key) {
+        const Mac mac = ComputeMac(key, datagram);
+        return sodium_memcmp(mac.data(), &datagram[kHeartbeatBodySize], mac.size()) == 0;
+      })) {
     return state_.ignored_datagrams[IgnoreReason::kAuthentication].Add();
   }
   // A session has only one process at each end, whose timestamps increase.

@@ -50,7 +50,7 @@ class HeartbeatAgent {
 
   struct Peer {
     Key outgoing_key{};
-    Key incoming_key{};
+    std::array<Key, 2> incoming_keys{};
     // The last timestamp that was sent, without origin_.
     uint64_t sent_offset = 0;
     TimePoint send_time = kDistantPast;

@@ -38,8 +38,10 @@ void LinkConnection::UpdateSessionState() {
   reported_lost_count_ = 0;
   outgoing_lost_count_ = 0;
   if (session_id_ == 0) return;
-  outgoing_protector_.StartSession(session_.DeriveSecret(/*is_outgoing=*/true));
-  incoming_protector_.StartSession(session_.DeriveSecret(/*is_outgoing=*/false));
+  outgoing_protector_.StartSession(
+      session_.DeriveSecret(context_.config.key, /*is_outgoing=*/true));
+  incoming_protector_.StartSession(
+      session_.DeriveSecret(terms_.neighbor_key(), /*is_outgoing=*/false));
   size_discovery_.HandleSessionStart();
   ClearMismatch();
   ReportUnderlayMtu();
@@ -63,6 +65,12 @@ bool LinkConnection::HandleHello(const Hello& hello) {
   is_from_compatible_neighbor_ = !refusal;
   if (refusal) {
     context_.counters.ignored_datagrams[refusal->reason].Add();
+    if (refusal->placement.generation != 0) {
+      // A replay must not fence a later instance at this address.
+      if (hello.nonces.echoed_offer != session_.GetHelloNonces().offer) return false;
+      if (refusal->placement.generation > context_.counters.placement.Get().generation)
+        context_.counters.placement.Set(refusal->placement);
+    }
     ReportMismatch(refusal->mismatch);
     session_.HandleRefusedHello();
     return false;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/random.h"
 #include "core/config/values.h"
 #include "core/link/keyed_hash.h"
 #include "core/wire/byte_io.h"
@@ -37,17 +36,14 @@ std::vector<Term> ListTerms(const SwitchConfig& config, PortIndex port, bool is_
   };
 }
 
-// Covers the first `rack_count` racks, and which of them each end's machine runs.
-uint32_t GetRackListHash(const SwitchConfig& config, PortIndex port, size_t rack_count) {
-  if (rack_count == 0) return 0;
-  const PortConfig& link = config.ports[port];
-  const auto hash_end = [rack_count](SwitchLabel label, RackId first_rack) {
-    return static_cast<uint32_t>(
-        MixBits(MixBits(label) + std::min<size_t>(first_rack, rack_count)));
-  };
-  return config.rack_list_hashes[rack_count - 1] +
-         hash_end(config.label, config.machine_first_rack) +
-         hash_end(link.neighbor_label, link.neighbor_first_rack);
+uint32_t GetRackListHash(const SwitchConfig& config, size_t rack_count) {
+  return rack_count == 0 ? 0 : config.rack_list_hashes[rack_count - 1];
+}
+
+bool HasValidMac(const Hello& hello, const FabricKey& key) {
+  const auto mac =
+      ComputeKeyedHash<kHelloMacSize>(key, HashPurpose::kHelloMac, {hello.authenticated_bytes});
+  return crypto_verify_16(mac.data(), hello.mac.data()) == 0;
 }
 
 // Removes the first value from `terms`.
@@ -67,7 +63,8 @@ void CopyText(std::string_view text, std::array<char, kSize>& destination) {
 
 }  // namespace
 
-std::vector<uint8_t> LinkTerms::BuildHello(const HelloNonces& nonces, size_t min_size) const {
+std::vector<uint8_t> LinkTerms::BuildHello(const HelloNonces& nonces, size_t min_size,
+                                           Placement receiver) const {
   std::vector<uint8_t> values;
   for (const Term& term : ListTerms(config_, port_, /*is_outgoing=*/true)) {
     values.insert(values.end(), term.value.begin(), term.value.end());
@@ -77,12 +74,14 @@ std::vector<uint8_t> LinkTerms::BuildHello(const HelloNonces& nonces, size_t min
     std::array<uint8_t, kRackListFieldSize> field;
     ByteWriter writer(field.data());
     writer.Write<uint16_t>(rack_count);
-    writer.Write<uint32_t>(GetRackListHash(config_, port_, rack_count));
+    writer.Write<uint32_t>(GetRackListHash(config_, rack_count));
     values.insert(values.end(), field.begin(), field.end());
   }
-  if (const uint32_t generation = GetGeneration(); generation != 0) {
-    values.resize(values.size() + sizeof generation);
-    StoreInteger<uint32_t>(&values[values.size() - sizeof generation], generation);
+  const std::array fields{GetGeneration(), receiver.generation, receiver.address};
+  const size_t field_count = receiver.generation != 0 ? fields.size() : fields[0] != 0 ? 1 : 0;
+  for (const uint32_t field : std::span(fields).first(field_count)) {
+    values.resize(values.size() + sizeof field);
+    StoreInteger<uint32_t>(&values[values.size() - sizeof field], field);
   }
   std::vector<uint8_t> hello =
       StartHello(config_.ports[port_].neighbor_port, nonces, values, min_size);
@@ -104,9 +103,8 @@ std::optional<LinkTerms::Refusal> LinkTerms::CheckHello(const Hello& hello) {
                           fmt::to_string(hello.version));
   }
   Bytes values = hello.terms;
-  const auto mac = ComputeKeyedHash<kHelloMacSize>(config_.key, HashPurpose::kHelloMac,
-                                                   {hello.authenticated_bytes});
-  if (crypto_verify_16(mac.data(), hello.mac.data()) != 0) {
+  uses_second_key_ = config_.second_key != FabricKey{} && HasValidMac(hello, config_.second_key);
+  if (!uses_second_key_ && !HasValidMac(hello, config_.key)) {
     const bool has_key = config_.key != FabricKey{};
     const std::string_view other_key = has_key ? "another key file" : "a key file";
     return create_refusal(IgnoreReason::kAuthentication, "key_file",
@@ -133,13 +131,43 @@ std::optional<LinkTerms::Refusal> LinkTerms::CheckHello(const Hello& hello) {
     const size_t rack_count = reader.Read<uint16_t>();
     const auto hash = reader.Read<uint32_t>();
     if (rack_count > config_.rack_list_hashes.size()) continue;
-    const uint32_t own_hash = GetRackListHash(config_, port_, rack_count);
+    const uint32_t own_hash = GetRackListHash(config_, rack_count);
     if (hash == own_hash) continue;
     refused_rack_count_ = rack_count;
-    return create_mismatch("switch_labels",
-                           fmt::format("the first {} racks' names and machines have hash {:08x}",
-                                       rack_count, own_hash),
-                           fmt::format("{:08x}", hash));
+    return create_mismatch(
+        "switch_labels",
+        fmt::format("the first {} racks' names have hash {:08x}", rack_count, own_hash),
+        fmt::format("{:08x}", hash));
+  }
+  if (const Placement placement{generation_reader.Read<uint32_t>(),
+                                generation_reader.Read<uint32_t>()};
+      placement.generation != 0) {
+    Refusal refusal = create_refusal(
+        IgnoreReason::kMismatch, "machine", FormatIpv4Address(config_.endpoint.address),
+        fmt::format("{} since generation {}", FormatIpv4Address(placement.address),
+                    placement.generation));
+    refusal.placement = placement;
+    return refusal;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::vector<uint8_t>> BuildMoveNotice(const SwitchConfig& config,
+                                                    const SharedRevision& revision, Bytes datagram,
+                                                    Ipv4Address source) {
+  const auto parsed = ParseDatagram(datagram);
+  const auto* hello = std::get_if<Hello>(&parsed);
+  if (hello == nullptr) return std::nullopt;
+  for (const auto& [label, placement] : config.moves) {
+    const auto link = std::ranges::find(config.ports, label, &PortConfig::neighbor_label);
+    if (link == config.ports.end() || placement.address == source ||
+        placement.generation > revision.Get().generation) {
+      continue;
+    }
+    LinkTerms terms(config, link - config.ports.begin(), &revision);
+    if (terms.CheckHello(*hello)) continue;
+    return terms.BuildHello({.is_session_ended = true, .echoed_offer = hello->nonces.offer},
+                            /*min_size=*/0, placement);
   }
   return std::nullopt;
 }

@@ -7,17 +7,18 @@
 
 namespace suvi {
 
-SessionSecret Session::DeriveSecret(bool is_outgoing) const {
+SessionSecret Session::DeriveSecret(const FabricKey& sender_key, bool is_outgoing) const {
   return ComputeKeyedHash<sizeof(SessionSecret)>(
-      context_.config.key, HashPurpose::kSessionSecret,
+      sender_key, HashPurpose::kSessionSecret,
       {is_outgoing ? nonce_ : neighbor_nonce_, is_outgoing ? neighbor_nonce_ : nonce_});
 }
 
 uint32_t Session::DeriveTag() const {
   if (id_ == 0) return 0;
   const auto& [first, second] = std::minmax(nonce_, neighbor_nonce_);
-  const auto hash = ComputeKeyedHash<sizeof(Nonce)>(context_.config.key, HashPurpose::kSessionTag,
-                                                    {first, second});
+  // The ends can send under different keys, and a heartbeat's MAC covers the tag.
+  const auto hash =
+      ComputeKeyedHash<sizeof(Nonce)>(FabricKey{}, HashPurpose::kSessionTag, {first, second});
   return std::max<uint32_t>(LoadInteger<uint32_t>(hash.data()), 1);
 }
 

@@ -33,7 +33,7 @@ class Session {
   [[nodiscard]] HelloNonces GetHelloNonces() const {
     return {id_ == 0, offer_, neighbor_offer_, nonce_, neighbor_nonce_};
   }
-  [[nodiscard]] SessionSecret DeriveSecret(bool is_outgoing) const;
+  [[nodiscard]] SessionSecret DeriveSecret(const FabricKey& sender_key, bool is_outgoing) const;
   // Names the session in heartbeats: equal at both ends, and zero only without a session.
   [[nodiscard]] uint32_t DeriveTag() const;
 

@@ -42,7 +42,8 @@ struct SwitchContext {
     pool.Release(packet);
   }
 
-  const SwitchConfig config;
+  // Only CopyLiveFields changes it.
+  SwitchConfig config;
   ClassPlan classes = config.classes;
   SwitchLimits limits;
   SwitchCounters& counters;

@@ -14,6 +14,10 @@ struct SwitchLimits {
   // Multiplies the configured probe_period and batch_interval, and updates the timers that derive
   // from them. Buffers, and the times after which packets are given up, do not change.
   void SetScales(const SwitchConfig& config, int probe_scale, int batch_scale);
+  // Follows a change of the links' rates and delays. Buffers keep their sizes.
+  void UpdateTimers(const SwitchConfig& config);
+  // Whether each buffer has at least half the size that a start with `config` would give it.
+  [[nodiscard]] bool HasBuffersFor(const SwitchConfig& config) const;
 
   [[nodiscard]] Duration GetQueueTarget(PortIndex port) const { return link_queue_targets[port]; }
   [[nodiscard]] size_t GetMaxPortMemorySize() const {

@@ -40,6 +40,8 @@ class SwitchCore : private LinkListener {
   [[nodiscard]] const ClassPlan& class_plan() const { return context_.classes; }
   // Returns the next deadline.
   TimePoint FinishBatch();
+  // Between batches; see EmulatedSwitch::Reconfigure.
+  void Reconfigure(const SwitchConfig& config);
 
   // Only for a ToR.
   [[nodiscard]] HostPort& GetHostPort(HostPortIndex port) { return edge_->GetHostPort(port); }
@@ -68,6 +70,9 @@ class SwitchCore : private LinkListener {
   [[gnu::noinline]] bool HandleProbe(PortIndex port, Bytes record);
   // For a record to this rack.
   [[gnu::noinline]] bool DeliverRecord(RoutedRecord record, TimePoint ready_time);
+  [[nodiscard]] bool IsFromReplacedTor(RoutedRecord record) const;
+  // Returns true, as for a record that is well-formed.
+  bool DiscardFencedRecord(RoutedRecord record);
   [[nodiscard]] bool IsValidRecord(RoutedRecord record) const;
   // The batch began `duration` more than a probe period after it was due.
   void HandleStall(Duration duration);

@@ -12,4 +12,7 @@ namespace suvi {
 std::string FormatSwitchConfigJson(const SwitchConfig& config);
 SwitchConfig ParseSwitchConfigJson(std::string_view text);
 
+// Whether CopyLiveFields turns `running` into `next`.
+bool DiffersOnlyInLiveFields(SwitchConfig running, const SwitchConfig& next);
+
 }  // namespace suvi

@@ -59,9 +59,10 @@ inline void from_json(const Json& node, Settings& settings) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)
-SUVI_DEFINE_JSON_WITH_OPTIONAL(PortConfig, (send_group, neighbor_first_rack), neighbor,
-                               neighbor_label, neighbor_port, neighbor_endpoint, rate, delay,
-                               neighbor_name, is_uplink)
+SUVI_DEFINE_JSON_WITH_OPTIONAL(PortConfig, (send_group), neighbor, neighbor_label, neighbor_port,
+                               neighbor_endpoint, rate, delay, neighbor_name, is_uplink)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Placement, generation, address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SwitchMove, label, placement)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPortConfig, rate, is_tap)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLocation, rack, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPrefix, address, length, host)
@@ -72,8 +73,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValueRange<uint16_t>, first, last)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassRule, traffic_class, protocol, addresses, ports)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassPlan, dscp_classes, rules, minimum_shares)
 SUVI_DEFINE_JSON_WITH_OPTIONAL(SwitchConfig,
-                               (send_group_count, rack_list_hashes, machine_first_rack,
-                                rack_machine_hashes, classes, diameter, max_run_packet_count),
+                               (send_group_count, rack_list_hashes, rack_machines, moves,
+                                second_key, classes, diameter, max_run_packet_count),
                                id, label, name, endpoint, tier, top_tier, ports, host_ports,
                                addresses, settings, round_trip, probe_round_trip, key)
 

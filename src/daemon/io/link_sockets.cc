@@ -182,13 +182,22 @@ LinkSockets::LinkSockets(const SwitchConfig& config,
     : config_(config),
       ignored_datagrams_(ignored_datagrams),
       get_unix_time_(get_unix_time),
+      neighbor_endpoints_(config.ports.size()),
       previous_receive_time_(GetMonotonicTime()) {
-  for (const PortConfig& port : config.ports) {
-    neighbor_addresses_.push_back(ToSocketAddress(port.neighbor_endpoint));
-  }
+  UpdateNeighbors([] {});
   OpenSockets(max_buffer_size);
   if (config.arp_retry_interval > Duration::zero() && HasRemoteNeighbor(config))
     carrier_watch_.emplace(config);
+}
+
+void LinkSockets::UpdateNeighbors(const std::function<void()>& change_config) {
+  // CarrierWatch reads the endpoints in `config_`.
+  const std::lock_guard lock(carrier_mutex_);
+  change_config();
+  for (size_t port = 0; port < neighbor_endpoints_.size(); ++port) {
+    const Endpoint endpoint = config_.ports[port].neighbor_endpoint;
+    neighbor_endpoints_[port].Set(uint64_t{endpoint.address} << 16 | endpoint.port);
+  }
 }
 
 void LinkSockets::OpenSockets(int max_buffer_size) {
@@ -306,17 +315,25 @@ bool LinkSockets::ReadSocket(Socket& socket, TimePoint now, Duration unix_now, R
 }
 
 std::optional<PortIndex> LinkSockets::FindPort(Bytes datagram, const sockaddr_in& source) const {
-  const auto is_source = [&source](const sockaddr_in& address) {
-    return address.sin_port == source.sin_port && address.sin_addr.s_addr == source.sin_addr.s_addr;
-  };
+  const Endpoint endpoint{ntohl(source.sin_addr.s_addr), ntohs(source.sin_port)};
   if (datagram.size() >= kPortIndexOffset + 2) {
     const size_t port = datagram[kPortIndexOffset] << 8 | datagram[kPortIndexOffset + 1];
-    if (port < neighbor_addresses_.size() && is_source(neighbor_addresses_[port])) return port;
+    if (port < neighbor_endpoints_.size() && GetNeighborEndpoint(port) == endpoint) return port;
   }
   // The neighbor may have another version of the topology, in which this link has another index.
-  const auto neighbor = std::ranges::find_if(neighbor_addresses_, is_source);
-  if (neighbor == neighbor_addresses_.end()) return std::nullopt;
-  return neighbor - neighbor_addresses_.begin();
+  for (size_t port = 0; port < neighbor_endpoints_.size(); ++port) {
+    if (GetNeighborEndpoint(port) == endpoint) return port;
+  }
+  return std::nullopt;
+}
+
+void LinkSockets::AnswerStrayHello(Bytes datagram, const sockaddr_in& source) {
+  if (!stray_hello_handler_ || !IsHello(datagram)) return;
+  const auto reply = stray_hello_handler_(datagram, ntohl(source.sin_addr.s_addr));
+  if (!reply) return;
+  // The probe socket sends nothing else, so a reply that waits for ARP delays no link.
+  sendto(sockets_[0].descriptor.get(), reply->data(), reply->size(), 0,
+         reinterpret_cast<const sockaddr*>(&source), sizeof source);
 }
 
 void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,
@@ -324,6 +341,7 @@ void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,
   const std::optional<PortIndex> port = FindPort(datagram, source);
   if (!port) {
     ignored_datagrams_[IgnoreReason::kSource].Add();
+    AnswerStrayHello(datagram, source);
   } else if (datagram.size() < kPortIndexOffset + 2) {
     ignored_datagrams_[IgnoreReason::kMalformed].Add();
   } else if (!IsHeartbeat(datagram)) {
@@ -377,7 +395,7 @@ void LinkSockets::SendHeartbeats(PortIndex port, Bytes datagrams) {
     pieces.at(index) = {const_cast<uint8_t*>(&datagrams[index * kHeartbeatSize]), kHeartbeatSize};
   }
   const int udp_socket = sockets_[1 + port % socket_count()].descriptor.get();
-  sockaddr_in& destination = neighbor_addresses_[port];
+  sockaddr_in destination = ToSocketAddress(GetNeighborEndpoint(port));
   const iovec whole{pieces[0].iov_base, datagrams.size()};
   if (count == 1 || !config_.settings.udp_offload ||
       !SendSegmented(udp_socket, destination, {{&whole, 1}, datagrams.size(), kHeartbeatSize}, 0)) {
@@ -387,7 +405,7 @@ void LinkSockets::SendHeartbeats(PortIndex port, Bytes datagrams) {
 }
 
 bool LinkSockets::HasCarrier(PortIndex port, bool may_wait) {
-  if (!carrier_watch_ || !config_.IsRemote(port)) return true;
+  if (!carrier_watch_ || GetNeighborEndpoint(port).address == config_.endpoint.address) return true;
   const auto lock = may_wait ? std::unique_lock(carrier_mutex_)
                              : std::unique_lock(carrier_mutex_, std::try_to_lock);
   return !lock || carrier_watch_->CanSend(port, GetMonotonicTime());
@@ -400,7 +418,7 @@ void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch, bool
   const int flags = is_link_up ? MSG_CONFIRM : 0;
   const FileDescriptor& descriptor = sockets_[1 + port % socket_count()].descriptor;
   const int udp_socket = descriptor.get();
-  sockaddr_in& destination = neighbor_addresses_[port];
+  sockaddr_in destination = ToSocketAddress(GetNeighborEndpoint(port));
   std::optional<size_t> sent_count;
   if (batch.size <= batch.datagram_size) {
     const bool is_probe =

@@ -35,6 +35,9 @@ class LinkSockets {
  public:
   using DatagramHandler = std::function<void(PortIndex, Bytes, TimePoint arrival_time)>;
   using ProgressHandler = std::function<void(TimePoint)>;
+  // Returns the reply, if any, to a hello from an address and port at which no neighbor is.
+  using StrayHelloHandler =
+      std::function<std::optional<std::vector<uint8_t>>(Bytes, Ipv4Address source)>;
   using UnixClock = Duration (*)();
 
   // `config` and `ignored_datagrams` must outlive the object. `max_buffer_size` limits SO_RCVBUF
@@ -46,6 +49,12 @@ class LinkSockets {
 
   // Without the probe socket.
   [[nodiscard]] size_t socket_count() const { return sockets_.size() - 1; }
+
+  void SetStrayHelloHandler(StrayHelloHandler handler) {
+    stray_hello_handler_ = std::move(handler);
+  }
+  // Calls `change_config`, which may replace a remote neighbor's endpoint by another remote one.
+  void UpdateNeighbors(const std::function<void()>& change_config);
 
   void AddToPoll(PollSet& poll_set);
   // True if the last poll found a datagram.
@@ -92,12 +101,19 @@ class LinkSockets {
   [[nodiscard]] std::optional<PortIndex> FindPort(Bytes datagram, const sockaddr_in& source) const;
   void DispatchDatagram(Bytes datagram, const sockaddr_in& source, TimePoint arrival_time,
                         const DatagramHandler& handler);
+  [[nodiscard]] Endpoint GetNeighborEndpoint(size_t port) const {
+    const uint64_t value = neighbor_endpoints_[port].Get();
+    return {static_cast<Ipv4Address>(value >> 16), static_cast<uint16_t>(value)};
+  }
+  void AnswerStrayHello(Bytes datagram, const sockaddr_in& source);
   [[nodiscard]] bool HasCarrier(PortIndex port, bool may_wait);
 
   const SwitchConfig& config_;
   ReasonCounters<IgnoreReason>& ignored_datagrams_;
   UnixClock get_unix_time_;
-  std::vector<sockaddr_in> neighbor_addresses_;
+  // By port: the address in the high bits, and the UDP port in the low 16. Both threads read them.
+  std::vector<SharedValue<uint64_t>> neighbor_endpoints_;
+  StrayHelloHandler stray_hello_handler_;
   // Only if the underlay has ARP.
   std::optional<CarrierWatch> carrier_watch_;
   std::mutex carrier_mutex_;

@@ -155,7 +155,7 @@ Fabric Fabric::StoreTopology(const Topology& topology, const Topology& file,
   const TopologyRevision revision = ReadRevision(*this);
   for (size_t index = 0; index < ids.size(); ++index) {
     const SwitchConfig& config = local_configs[index];
-    const std::optional<SwitchId> id = labels_.FindSwitch(config.label);
+    const std::optional<SwitchId> id = FindLocalSwitch(config.label);
     if (id) cpus[index] = cpus_[*id];
     const SwitchProcess process(directory_, config.name);
     if (id || process.IsAlive() || fs::exists(directory_ / GetCustodyFileName(config.name))) {

@@ -85,6 +85,10 @@ class Fabric {
 
   // Takes any switch of the topology.
   [[nodiscard]] bool IsLocal(SwitchId id) const { return state_maps_[id].has_value(); }
+  [[nodiscard]] std::optional<SwitchId> FindLocalSwitch(SwitchLabel label) const {
+    const std::optional<SwitchId> id = labels_.FindSwitch(label);
+    return id && IsLocal(*id) ? id : std::nullopt;
+  }
   // Valid as long as this object, whatever happens to the process.
   [[nodiscard]] SharedState GetSharedState(SwitchId id) const;
   // The port at which `id` now has its link to `neighbor`; nothing before `suvi apply` has added

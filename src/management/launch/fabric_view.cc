@@ -28,6 +28,7 @@ FabricView ParseMap(const Fabric& fabric, const nlohmann::json& map) {
     const std::optional<SwitchId> id = fabric.labels().FindSwitch(entry.at("label"));
     if (!id) continue;
     view[*id].is_in_map = true;
+    view[*id].address = entry.at("address");
     view[*id].sequence = entry.at("sequence");
     view[*id].transit = entry.at("is_drained") ? Condition::kDrained : Condition::kWorking;
     view[*id].rack_count = entry.at("rack_count");
@@ -226,7 +227,9 @@ void EraseRemovedRacks(const Fabric& fabric, const std::vector<SwitchId>& ids,
     const auto machine = host_counts.find(topology.switches[rack].endpoint.address);
     const size_t first_removed_host =
         std::max<size_t>(kept_host_count, topology.addresses.first_hosts[rack]);
-    if (machine != host_counts.end() && machine->second <= first_removed_host) return true;
+    const bool loses_hosts = topology.addresses.first_hosts[rack + 1] > kept_host_count;
+    if (loses_hosts && machine != host_counts.end() && machine->second <= first_removed_host)
+      return true;
     return !is_joined(CarriesData) && !is_joined(IsInTopology);
   });
 }

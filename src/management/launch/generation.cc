@@ -76,6 +76,17 @@ TopologyRevision ChooseRevision(const Fabric& fabric, const Topology& target) {
   return next;
 }
 
+std::string DescribeFence(const Fabric& fabric, SwitchId id) {
+  const Placement placement = fabric.GetSharedState(id).counters().placement.Get();
+  if (placement.generation == 0 ||
+      placement.address == fabric.topology().switches[id].endpoint.address)
+    return "";
+  return fmt::format(
+      "is fenced: generation {} has moved it to machine {}; apply a newer file on the other "
+      "machines, or stop this one with `suvi down`",
+      placement.generation, FormatIpv4Address(placement.address));
+}
+
 std::vector<RemoteRevision> ListRemoteRevisions(const Fabric& fabric, SwitchId id) {
   if (fabric.local_switches().size() == fabric.topology().switches.size()) return {};
   const std::optional<FabricView> view = RequestMap(fabric, id);

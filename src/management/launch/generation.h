@@ -23,6 +23,9 @@ void PublishRevision(const Fabric& fabric, TopologyRevision revision);
 // a generation that is older than this machine's, or that another file has.
 TopologyRevision ChooseRevision(const Fabric& fabric, const Topology& target);
 
+// Returns why the local switch `id` is fenced, as a clause after its name; empty if it is not.
+std::string DescribeFence(const Fabric& fabric, SwitchId id);
+
 // Returns one switch of each other machine that the local switch `id` reaches.
 std::vector<RemoteRevision> ListRemoteRevisions(const Fabric& fabric, SwitchId id);
 

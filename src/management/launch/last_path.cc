@@ -18,7 +18,11 @@ constexpr const char* kUnrecordedCause = "the map does not show the drain of the
 class PathRequirement {
  public:
   PathRequirement(const Topology& topology, const Withdrawal& withdrawal)
-      : topology_(topology), withdrawal_(withdrawal) {}
+      : topology_(topology), withdrawal_(withdrawal) {
+    for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
+      if (std::ranges::count(withdrawal.moved_racks, rack) == 0) racks_.push_back(rack);
+    }
+  }
 
   // Racks that have once depended on the withdrawn part need another path of that condition, even
   // if the one through that part has failed since.
@@ -31,11 +35,11 @@ class PathRequirement {
       const UsableGraph before = BuildGraph(view, limit);
       const UsableGraph after = ApplyWithdrawal(before);
       if (const auto earlier = dependent_graphs_.find(limit); earlier != dependent_graphs_.end()) {
-        if (const auto racks = FindDisconnectedRacks(topology_, earlier->second, after))
+        if (const auto racks = FindDisconnectedSwitches(topology_, earlier->second, after, racks_))
           return racks;
       }
       if (std::exchange(previous, before) == before) continue;
-      if (const auto racks = FindDisconnectedRacks(topology_, before, after)) {
+      if (const auto racks = FindDisconnectedSwitches(topology_, before, after, racks_)) {
         dependent_graphs_[limit] = before;
         return racks;
       }
@@ -68,6 +72,8 @@ class PathRequirement {
  private:
   const Topology& topology_;
   const Withdrawal& withdrawal_;
+  // Those that need paths.
+  std::vector<RackId> racks_;
   // The last graph of each condition in which two racks depended on the withdrawn part.
   std::map<Condition, UsableGraph> dependent_graphs_;
 };

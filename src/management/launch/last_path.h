@@ -17,6 +17,8 @@ struct Withdrawal {
   std::vector<uint32_t> links;
   // The racks from this index on need no path.
   size_t kept_rack_count = kMaxRackCount;
+  // So do these.
+  std::vector<RackId> moved_racks;
   // A permanent withdrawal must also leave a path that has failed and may be repaired.
   bool is_permanent = true;
   // The other machines must know it, and so only the majority may decide on it. That does not hold

@@ -124,13 +124,13 @@ std::pair<fs::path, DirectoryLock> ClaimDirectory(const fs::path& run_directory,
 // Resolves topology.settings, and returns the configurations of `switches`.
 std::vector<SwitchConfig> ConfigureSwitches(Topology& topology,
                                             std::span<const SwitchId> switches) {
-  const FabricKey key = ComputeFabricKey(topology);
+  const FabricKeys keys = ComputeFabricKeys(topology);
   topology.settings = ResolveSettings(topology, GetCoreCount());
   if (!topology.settings.underlay_mtu) {
     topology.settings.underlay_mtu = GetRouteMtu(topology, switches);
     ValidateSettings(topology.settings);
   }
-  std::vector<SwitchConfig> configs = MakeSwitchConfigs(topology, key);
+  std::vector<SwitchConfig> configs = MakeSwitchConfigs(topology, keys[0], keys[1]);
   std::erase_if(configs, [&](const SwitchConfig& config) {
     return !std::binary_search(switches.begin(), switches.end(), config.id);
   });

@@ -296,10 +296,47 @@ void DrainTraffic(Transaction& transaction, const DrainTarget& target) {
              [&] { CommitDrain(transaction.fabric(), target, true); });
 }
 
-void UndrainTraffic(const Fabric& fabric, const DrainTarget& target) {
-  ChangeDrain(fabric, target, [&] { CommitDrain(fabric, target, false); });
+void UndrainTraffic(const Fabric& fabric, std::span<const DrainTarget> targets) {
+  Duration settle_time{};
+  for (const DrainTarget& target : targets) {
+    ChangeDrain(fabric, target, [&] { CommitDrain(fabric, target, false); });
+    settle_time =
+        std::max(settle_time, GetSettleTime(fabric, ListLinks(fabric.topology(), target)));
+  }
   // The routes must converge before a script's next drain.
-  std::this_thread::sleep_for(GetSettleTime(fabric, ListLinks(fabric.topology(), target)));
+  std::this_thread::sleep_for(settle_time);
+}
+
+std::vector<DrainTarget> ListTransitTargets(const Fabric& fabric) {
+  std::vector<DrainTarget> targets;
+  for (const SwitchId id : fabric.local_switches()) {
+    if (id >= fabric.topology().addresses.rack_count()) targets.push_back({id});
+  }
+  if (targets.empty()) throw OperationError("this machine has no switch without hosts");
+  return targets;
+}
+
+void DrainMachine(Transaction& transaction) {
+  const Fabric& fabric = transaction.fabric();
+  const std::vector<DrainTarget> targets = ListTransitTargets(fabric);
+  Withdrawal withdrawal;
+  for (const DrainTarget& target : targets)
+    std::ranges::copy(ListLinks(fabric.topology(), target), std::back_inserter(withdrawal.links));
+  if (const auto racks = FindDependentRacks(transaction, fabric, withdrawal)) {
+    throw OperationError("refusing to drain this machine: it is on the last path between " +
+                         *racks);
+  }
+  std::vector<DrainTarget> drained_targets;
+  try {
+    for (const DrainTarget& target : targets) {
+      if (fabric.GetSharedState(target.id).is_drained().Get(kNever)) continue;
+      DrainTraffic(transaction, target);
+      drained_targets.push_back(target);
+    }
+  } catch (const std::exception&) {
+    UndrainTraffic(fabric, drained_targets);
+    throw;
+  }
 }
 
 void RestartGracefully(Transaction& transaction, std::span<const SwitchId> ids,

@@ -29,7 +29,12 @@ Duration LeaseLinkDrains(Transaction& transaction, const Fabric& fabric,
 // OperationError, and changes nothing, if that would disconnect two racks or times out.
 void DrainTraffic(Transaction& transaction, const DrainTarget& target);
 // Is safe at any time, and so needs no transaction. It does not end the drain of a running one.
-void UndrainTraffic(const Fabric& fabric, const DrainTarget& target);
+void UndrainTraffic(const Fabric& fabric, std::span<const DrainTarget> targets);
+
+// Returns the local switches without hosts. Throws OperationError if there is none.
+std::vector<DrainTarget> ListTransitTargets(const Fabric& fabric);
+// As DrainTraffic for all of those. If it throws, it has undone its drains.
+void DrainMachine(Transaction& transaction);
 
 // For one switch after another: drains it, hands it over to a new process, waits until that is
 // ready, restores the previous drain state, and checks that it survives its first traffic.

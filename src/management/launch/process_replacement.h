@@ -28,6 +28,8 @@ class ProcessReplacement {
   // Returns when `program` has opened its sockets, after a handover unless the switch is dead. A
   // null `config` keeps the configuration.
   void StartProcess(SwitchProgram program, const SwitchConfig* config = nullptr);
+  // The link to `neighbor` need not return, because that has moved and may start later.
+  void ForgetNeighbor(SwitchId neighbor) { std::erase(previous_neighbors_, neighbor); }
   // Waits for the links that the previous process had, of those that the stored topology has.
   void WaitForLinks();
   void WaitForEndOfFallback();

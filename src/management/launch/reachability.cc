@@ -1,7 +1,5 @@
 #include "management/launch/reachability.h"
 
-#include <numeric>
-
 namespace suvi {
 
 std::vector<bool> FindReachableSwitches(const Topology& topology, const UsableGraph& graph,
@@ -47,14 +45,6 @@ std::optional<std::array<SwitchId, 2>> FindDisconnectedSwitches(const Topology& 
     }
   }
   return std::nullopt;
-}
-
-std::optional<std::array<RackId, 2>> FindDisconnectedRacks(const Topology& topology,
-                                                           const UsableGraph& before,
-                                                           const UsableGraph& after) {
-  std::vector<RackId> racks(topology.addresses.rack_count());
-  std::iota(racks.begin(), racks.end(), 0);
-  return FindDisconnectedSwitches(topology, before, after, racks);
 }
 
 }  // namespace suvi

@@ -35,9 +35,5 @@ std::optional<std::array<SwitchId, 2>> FindDisconnectedSwitches(const Topology& 
                                                                 const UsableGraph& before,
                                                                 const UsableGraph& after,
                                                                 std::span<const SwitchId> ids);
-// Returns two racks that a path joins in `before` but not in `after`.
-std::optional<std::array<RackId, 2>> FindDisconnectedRacks(const Topology& topology,
-                                                           const UsableGraph& before,
-                                                           const UsableGraph& after);
 
 }  // namespace suvi

@@ -6,6 +6,7 @@
 #include "core/config/values.h"
 #include "core/link/link_terms.h"
 #include "daemon/daemon_interface.h"
+#include "management/launch/generation.h"
 #include "management/launch/wait_until.h"
 
 namespace suvi {
@@ -80,8 +81,9 @@ void WaitForSwitches(const Fabric& fabric, const StartOptions& options, std::str
 std::string FindReadinessProblem(const Fabric& fabric, SwitchId id) {
   const Topology& topology = fabric.topology();
   const SwitchCounters& counters = fabric.GetSharedState(id).counters();
+  std::string cause = DescribeFence(fabric, id);
+  if (!cause.empty()) return cause;
   std::vector<std::string> neighbors;
-  std::string cause;
   for (size_t index = 0; index < topology.switches[id].links.size(); ++index) {
     const SwitchId neighbor_id = GetNeighbor(topology, id, index);
     const std::optional<PortIndex> port = fabric.FindPort(id, neighbor_id);

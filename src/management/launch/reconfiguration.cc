@@ -11,8 +11,8 @@
 #include "management/launch/machine.h"
 #include "management/launch/maintenance.h"
 #include "management/launch/ping.h"
+#include "management/launch/switch_moves.h"
 #include "management/topology/core_count.h"
-#include "management/topology/fabric_key.h"
 
 namespace suvi {
 
@@ -22,16 +22,17 @@ Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
       fabric_(transaction.fabric()),
       change_(
           PlanTopologyChange(fabric_.topology(), fabric_.ReadAppliedFile(), file, GetCoreCount())),
-      rollout_(transaction, change_.target, file, is_forced) {
+      keys_(ComputeFabricKeys(change_.target)),
+      rollout_(transaction, change_.target, file, keys_, is_forced) {
   const SwitchConfig running = ReadFirstConfig(fabric_);
   const Ipv4Address address = running.endpoint.address;
   if (machine && *machine != address) {
     throw InputError(fmt::format("--machine is {}, but this fabric runs on {}",
                                  FormatIpv4Address(*machine), FormatIpv4Address(address)));
   }
-  if (ComputeFabricKey(change_.target) != running.key) {
-    throw OperationError("changing the content of key_file needs `suvi down` and `suvi up`");
-  }
+  RequireCompatibleKeys({running.key, running.second_key}, keys_);
+  if (keys_ != FabricKeys{running.key, running.second_key})
+    change_.differences.emplace_back("~ key_file");
   if (rollout_.configs().empty()) {
     throw OperationError(
         fmt::format("the file leaves no switch on machine {}; stop it with `suvi down`",
@@ -47,6 +48,7 @@ Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
   RequireUnusedHosts();
   WaitForUnusedRemoteRacks();
   rollout_.RequireRemainingPaths(fabric_);
+  if (!is_forced) RequirePathsDuringMoves(transaction, fabric_, change_.target);
 }
 
 size_t Reconfiguration::CountOutdatedSwitches() const {
@@ -61,7 +63,7 @@ void Reconfiguration::RequireFreeEndpoints() const {
   for (const SwitchConfig& config : ListRunningConfigs(fabric_))
     own_ports.insert(config.endpoint.port);
   for (const SwitchConfig& config : rollout_.configs()) {
-    if (fabric_.labels().FindSwitch(config.label) || own_ports.contains(config.endpoint.port)) {
+    if (fabric_.FindLocalSwitch(config.label) || own_ports.contains(config.endpoint.port)) {
       continue;
     }
     RequireFreeEndpoint(config);
@@ -70,12 +72,16 @@ void Reconfiguration::RequireFreeEndpoints() const {
 
 void Reconfiguration::RequireUnusedHosts() const {
   const std::vector<HostIndex> unfinished_hosts = rollout_.ListUnfinishedTapHosts();
+  const std::vector<SwitchId> moved_ids = ListMovedSwitches(fabric_.topology(), change_.target);
   for (const HostIndex host : fabric_.ListLocalHosts()) {
     if (std::ranges::count(unfinished_hosts, host) > 0) continue;
-    if (host >= change_.target.addresses.host_count() &&
+    const bool is_moved =
+        std::ranges::count(moved_ids, GetHostLocation(fabric_.topology(), host).rack) > 0;
+    if ((is_moved || host >= change_.target.addresses.host_count()) &&
         (fabric_.IsHostConnected(host) || ReadTapRecord(fabric_.directory(), host))) {
-      throw OperationError(fmt::format(
-          "refusing to remove host {}: it has a client, a namespace or a TAP device", host));
+      throw OperationError(
+          fmt::format("refusing to {} host {}: it has a client, a namespace or a TAP device",
+                      is_moved ? "move" : "remove", host));
     }
   }
 }
@@ -92,6 +98,16 @@ void Reconfiguration::WaitForUnusedRemoteRacks() const {
         (keeps_tor && next.GetHostCount(rack) < fabric_.topology().addresses.GetHostCount(rack));
     if (loses_hosts && !fabric_.IsLocal(rack)) racks.push_back(rack);
   }
+  // A ToR moves without its hosts and packets, as if it were removed.
+  AddressPlan kept_hosts = next;
+  const std::vector<SwitchId> moved_ids = ListPendingMoves(fabric_, change_.target);
+  for (size_t rack = 0; rack < next.rack_count(); ++rack) {
+    const bool is_moved = std::ranges::count(moved_ids, rack) > 0;
+    kept_hosts.first_hosts[rack + 1] =
+        kept_hosts.first_hosts[rack] + (is_moved ? 0 : next.GetHostCount(rack));
+    if (is_moved && !fabric_.IsLocal(rack) && std::ranges::count(racks, rack) == 0)
+      racks.push_back(rack);
+  }
   if (racks.empty()) return;
   const TimePoint start_time = GetMonotonicTime();
   // Links are briefly down after a stall or a restart, so a rack must stay unreachable this long.
@@ -104,8 +120,13 @@ void Reconfiguration::WaitForUnusedRemoteRacks() const {
       return fabric_.GetProcessStatus(id).state != SwitchState::kRunning;
     });
     for (const SwitchId id : ids) {
-      if (id < rack_count) racks = PollUsedRacks(fabric_, id, racks, next, start_time);
+      if (id < rack_count) racks = PollUsedRacks(fabric_, id, racks, kept_hosts, start_time);
     }
+    // Another machine may have finished the file meanwhile.
+    const std::vector<SwitchId> pending_ids = ListPendingMoves(fabric_, change_.target);
+    std::erase_if(racks, [&](RackId rack) {
+      return std::ranges::count(moved_ids, rack) > std::ranges::count(pending_ids, rack);
+    });
     if (racks.empty()) return true;
     if (ids.empty()) {
       throw OperationError(
@@ -122,6 +143,13 @@ void Reconfiguration::WaitForUnusedRemoteRacks() const {
   const Duration timeout = std::max(transaction_.timeout(), 2 * outage_duration);
   if (transaction_.WaitUntil(are_racks_unused, timeout - transaction_.timeout())) return;
   const TopologySwitch& tor = fabric_.topology().switches[used_rack];
+  if (std::ranges::count(moved_ids, used_rack) > 0) {
+    throw OperationError(fmt::format(
+        "refusing to move {}: after {}, it may still have hosts or packets on machine {}; "
+        "disconnect them, or stop that machine for hold_timeout ({})",
+        tor.name, FormatDuration(timeout), FormatIpv4Address(tor.endpoint.address),
+        FormatDuration(fabric_.topology().settings.hold_timeout)));
+  }
   const bool is_rack_kept = used_rack < next.rack_count();
   throw OperationError(fmt::format(
       "refusing to remove {}{}: after {}, {}; apply the file on "
@@ -150,15 +178,16 @@ FileDescriptor Reconfiguration::ReserveSpace(size_t rollback_size) const {
 }
 
 void Reconfiguration::Apply(const Rollout::ProgressHandler& on_progress) {
-  Rollout rollback(transaction_, fabric_.topology(), fabric_.ReadAppliedFile(), /*is_forced=*/true,
-                   &rollout_);
+  const SwitchConfig running = ReadFirstConfig(fabric_);
+  Rollout rollback(transaction_, fabric_.topology(), fabric_.ReadAppliedFile(),
+                   {running.key, running.second_key}, /*is_forced=*/true, &rollout_);
   FileDescriptor reserve = ReserveSpace(rollback.EstimateTemporarySize());
   std::string cause;
   try {
     return rollout_.Run(on_progress);
   } catch (const std::exception& error) {
     transaction_.RequireFabricUp();
-    if (rollback.IsTargetStored()) throw;
+    if (rollback.IsTargetStored() && keys_ == FabricKeys{running.key, running.second_key}) throw;
     cause = error.what();
   }
   reserve = {};

@@ -36,6 +36,7 @@ class Reconfiguration {
   // With the previous topology.
   const Fabric& fabric_;
   TopologyChange change_;
+  FabricKeys keys_;
   Rollout rollout_;
 };
 

@@ -13,10 +13,12 @@
 #include "management/launch/handover.h"
 #include "management/launch/host_namespace.h"
 #include "management/launch/last_path.h"
+#include "management/launch/live_update.h"
 #include "management/launch/maintenance.h"
 #include "management/launch/port_changes.h"
 #include "management/launch/prefix_moves.h"
 #include "management/launch/process_replacement.h"
+#include "management/launch/switch_moves.h"
 #include "management/topology/config_json.h"
 #include "management/topology/resolve.h"
 #include "management/topology/topology_change.h"
@@ -48,8 +50,9 @@ std::optional<SwitchConfig> ReadTorConfig(const Fabric& fabric, HostIndex host) 
 
 // The counters of a rack go with it, so its losses would leave no record.
 void ReportLossesOfRemovedRacks(const Fabric& previous, const Topology& target) {
+  const std::vector<SwitchId> moved_ids = ListMovedSwitches(previous.topology(), target);
   for (const SwitchId id : previous.local_switches()) {
-    if (id < target.addresses.rack_count()) continue;
+    if (id < target.addresses.rack_count() && std::ranges::count(moved_ids, id) == 0) continue;
     const SwitchCounters counters = previous.ReadCounters(id);
     if (counters.confirmed.Get() == counters.accepted.Get()) continue;
     PrintWarning(fmt::format("the removed {} had counted {} dropped and {} unconfirmed packets",
@@ -87,8 +90,8 @@ std::vector<SwitchConfig> ListRunningConfigs(const Fabric& fabric) {
   return configs;
 }
 
-Rollout::Rollout(Transaction& transaction, Topology target, Topology file, bool is_forced,
-                 const Rollout* undone)
+Rollout::Rollout(Transaction& transaction, Topology target, Topology file, const FabricKeys& keys,
+                 bool is_forced, const Rollout* undone)
     : transaction_(transaction),
       target_(std::move(target)),
       file_(std::move(file)),
@@ -96,7 +99,8 @@ Rollout::Rollout(Transaction& transaction, Topology target, Topology file, bool 
       undone_(undone),
       revision_(undone == nullptr ? ChooseRevision(fabric(), target_) : ReadRevision(fabric())) {
   const SwitchConfig running = ReadFirstConfig(fabric());
-  configs_ = MakeSwitchConfigs(target_, running.key);
+  if (undone_ == nullptr) RecordMoves(fabric().topology(), revision_.generation, target_);
+  configs_ = MakeSwitchConfigs(target_, keys[0], keys[1]);
   std::erase_if(configs_, [&](const SwitchConfig& config) {
     return config.endpoint.address != running.endpoint.address;
   });
@@ -111,8 +115,8 @@ bool Rollout::IsTargetStored() const {
 }
 
 bool Rollout::IsOutdated(const SwitchConfig& config) const {
-  return fabric().labels().FindSwitch(config.label) &&
-         FormatSwitchConfigJson(ReadConfig(fabric(), config.name)) !=
+  return fabric().FindLocalSwitch(config.label) &&
+         ReadTextFile(fabric().directory() / GetConfigFileName(config.name)) !=
              FormatSwitchConfigJson(config);
 }
 
@@ -170,7 +174,7 @@ size_t Rollout::EstimateGrowth() const {
   size_t growth = 0;
   for (const SwitchConfig& config : configs_) {
     std::optional<SwitchConfig> previous;
-    if (fabric().labels().FindSwitch(config.label)) previous = ReadConfig(fabric(), config.name);
+    if (fabric().FindLocalSwitch(config.label)) previous = ReadConfig(fabric(), config.name);
     const size_t size = get_size(config);
     growth += size - std::min(size, previous ? get_size(*previous) : 0);
     // The delivery log grows by whole chunks.
@@ -189,6 +193,7 @@ void Rollout::Run(const ProgressHandler& on_progress) {
   WaitForRemovedHosts();
   if (undone_ == nullptr) {
     DrainUnfinishedLinks();
+    DrainMovedSwitches();
   } else {
     RequireRemainingPaths(fabric());
   }
@@ -196,7 +201,8 @@ void Rollout::Run(const ProgressHandler& on_progress) {
   if (!IsTargetStored()) {
     const Fabric& previous = fabric();
     const std::vector<uint32_t> links = ListMissingLinks(previous.topology(), target_);
-    WaitForRemovedLinks(previous, links, StoreTarget());
+    const Duration settle_time = StoreTarget();
+    if (!links.empty()) WaitForRemovedLinks(previous, links, settle_time);
     RemoveUnlistedSwitches(on_progress);
     ReportLossesOfRemovedRacks(previous, target_);
   }
@@ -225,10 +231,10 @@ void Rollout::Run(const ProgressHandler& on_progress) {
       BeginPrefixMove(fabric(), ReadConfig(fabric(), config.name), target_.addresses);
   }
   ReplacementTimes replacement_times;
+  const std::vector<const SwitchConfig*> outdated_configs = UpdateSwitchesInPlace(on_progress);
   // ToRs come last, so that a new rack is reachable when they begin to accept packets for it.
-  for (size_t index = configs_.size(); index-- > 0;) {
-    const SwitchConfig& config = configs_[index];
-    if (!IsOutdated(config)) continue;
+  for (size_t index = outdated_configs.size(); index-- > 0;) {
+    const SwitchConfig& config = *outdated_configs[index];
     ReconfigureSwitch(config);
     on_progress(config.name, "reconfigured");
     if (undone_ == nullptr && replaced_names_.contains(config.name))
@@ -342,7 +348,6 @@ Duration Rollout::StoreTarget() {
   return settle_time;
 }
 
-// In this time, `suvi run` also notices the change.
 void Rollout::WaitForRemovedLinks(const Fabric& previous, const std::vector<uint32_t>& links,
                                   Duration settle_time) {
   const auto wait = [this, &previous, links, settle_time] {
@@ -353,12 +358,33 @@ void Rollout::WaitForRemovedLinks(const Fabric& previous, const std::vector<uint
       if (undone_ == nullptr) RequirePathsWithoutLinks(previous, links, /*is_leased=*/true);
     } while (GetMonotonicTime() < end_time);
   };
-  if (links.empty()) return wait();
   transaction_.AddDrainCheck([this, &previous, links, wait] {
     wait();
     if (undone_ != nullptr) RequirePathsWithoutLinks(previous, links);
   });
   wait();
+}
+
+void Rollout::DrainMovedSwitches() {
+  const std::vector<uint32_t> links = ListLinksOfRunningMoves(fabric(), target_);
+  if (!links.empty()) transaction_.SleepFor(LeaseLinkDrains(transaction_, fabric(), links));
+}
+
+std::vector<const SwitchConfig*> Rollout::UpdateSwitchesInPlace(
+    const ProgressHandler& on_progress) {
+  std::vector<const SwitchConfig*> outdated_configs;
+  std::vector<const SwitchConfig*> offered_configs;
+  for (const SwitchConfig& config : configs_) {
+    if (!IsOutdated(config)) continue;
+    outdated_configs.push_back(&config);
+    if (undone_ == nullptr || !undone_->replaced_names_.contains(config.name))
+      offered_configs.push_back(&config);
+  }
+  const std::set<SwitchId> updated_ids = UpdateRunningSwitches(transaction_, offered_configs);
+  for (const SwitchId id : updated_ids) on_progress(target_.switches[id].name, "updated");
+  std::erase_if(outdated_configs,
+                [&](const SwitchConfig* config) { return updated_ids.contains(config->id); });
+  return outdated_configs;
 }
 
 void Rollout::ReconfigureSwitch(const SwitchConfig& config) {
@@ -371,6 +397,13 @@ void Rollout::ReconfigureSwitch(const SwitchConfig& config) {
     if (!restores_program || process.IsKeptDead()) return replacement.ConfigureDeadSwitch(config);
   }
   const SwitchConfig previous = ReadConfig(fabric(), config.name);
+  for (const PortConfig& link : config.ports) {
+    const auto previous_link =
+        std::ranges::find(previous.ports, link.neighbor_label, &PortConfig::neighbor_label);
+    if (previous_link != previous.ports.end() &&
+        previous_link->neighbor_endpoint != link.neighbor_endpoint)
+      replacement.ForgetNeighbor(link.neighbor);
+  }
   replaced_names_.insert(config.name);
   try {
     replacement.StartProcess(

@@ -8,20 +8,21 @@
 #include <set>
 
 #include "management/launch/transaction.h"
+#include "management/topology/fabric_key.h"
 
 namespace suvi {
 
 class Rollout {
  public:
-  // `action` is "started", "stopped" or "reconfigured".
+  // `action` is "started", "stopped", "updated" (in its process) or "reconfigured" (by a new one).
   using ProgressHandler =
       std::function<void(const std::string& switch_name, std::string_view action)>;
 
   // `file` is what `target` was derived from. A rollback has the rollout that it undoes as
   // `undone`, and is constructed before that runs. With `is_forced`, which a rollback needs, it
   // removes links without a record of their drain. Changes nothing.
-  Rollout(Transaction& transaction, Topology target, Topology file, bool is_forced,
-          const Rollout* undone = nullptr);
+  Rollout(Transaction& transaction, Topology target, Topology file, const FabricKeys& keys,
+          bool is_forced, const Rollout* undone = nullptr);
 
   // Of the target's local switches.
   [[nodiscard]] const std::vector<SwitchConfig>& configs() const { return configs_; }
@@ -41,8 +42,8 @@ class Rollout {
   [[nodiscard]] size_t EstimateGrowth() const;
 
   // Waits for the packets of the hosts that the target lacks, stores it as the fabric's topology,
-  // drains the links that it lacks, stops and starts switches, and hands each outdated one over to
-  // a new process.
+  // drains the links that it lacks, stops and starts switches, and updates each outdated one, or
+  // hands it over to a new process.
   void Run(const ProgressHandler& on_progress);
 
  private:
@@ -64,6 +65,10 @@ class Rollout {
   // Also makes the transaction repeat the wait and the path check if the links' drains expire.
   void WaitForRemovedLinks(const Fabric& previous, const std::vector<uint32_t>& links,
                            Duration settle_time);
+  // Waits until the traffic has left the local links of the running switches that the target moves.
+  void DrainMovedSwitches();
+  // Returns the switches that still are outdated.
+  std::vector<const SwitchConfig*> UpdateSwitchesInPlace(const ProgressHandler& on_progress);
   void ReconfigureSwitch(const SwitchConfig& config);
   void WaitForRestoredLinks();
 

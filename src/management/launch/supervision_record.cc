@@ -43,7 +43,7 @@ bool IsUnused(const Fabric& fabric) {
 SupervisionRecord::SupervisionRecord(const Topology& file, std::optional<Ipv4Address> machine)
     : topology_json_(FormatTopologyJson(file)),
       address_(file.switches[SelectLocalSwitches(file, machine).front()].endpoint.address),
-      key_(ComputeFabricKey(file)) {}
+      key_(ComputeFabricKeys(file).front()) {}
 
 bool SupervisionRecord::TryLock(const fs::path& path) {
   record_ = FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));

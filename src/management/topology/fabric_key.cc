@@ -45,14 +45,25 @@ std::string ReadKeyFile(const std::filesystem::path& path) {
 
 }  // namespace
 
-FabricKey ComputeFabricKey(const Topology& topology) {
-  if (topology.key_file.empty()) return {};
-  const std::string text = "suvi fabric key " + ReadKeyFile(topology.key_file);
-  if (sodium_init() < 0) throw OperationError("sodium_init failed");
-  FabricKey key;
-  crypto_generichash(key.data(), key.size(), reinterpret_cast<const uint8_t*>(text.data()),
-                     text.size(), nullptr, 0);
-  return key;
+FabricKeys ComputeFabricKeys(const Topology& topology) {
+  FabricKeys keys{};
+  for (size_t index = 0; index < topology.key_files.size(); ++index) {
+    const std::string text = "suvi fabric key " + ReadKeyFile(topology.key_files[index]);
+    if (sodium_init() < 0) throw OperationError("sodium_init failed");
+    crypto_generichash(keys.at(index).data(), sizeof(FabricKey),
+                       reinterpret_cast<const uint8_t*>(text.data()), text.size(), nullptr, 0);
+  }
+  return keys;
+}
+
+void RequireCompatibleKeys(const FabricKeys& running, const FabricKeys& next) {
+  if (running[0] == next[0]) return;
+  if (running[0] == FabricKey{} || next[0] == FabricKey{})
+    throw OperationError("changing key_file from or to none needs `suvi down` and `suvi up`");
+  if (running[0] == next[1] && running[1] == next[0]) return;
+  throw OperationError(
+      "refusing to change the first key of key_file, since other machines may not accept it; apply "
+      "[OLD, NEW], [NEW, OLD] and NEW, each on every machine before the next");
 }
 
 }  // namespace suvi

@@ -4,9 +4,14 @@
 
 namespace suvi {
 
-// Hashes the content of the key file, and nothing else of the topology. Without a key file the
-// result is zero. Throws InputError if the file is missing, too short, or accessible to other
-// users.
-FabricKey ComputeFabricKey(const Topology& topology);
+// SwitchConfig::key and second_key.
+using FabricKeys = std::array<FabricKey, 2>;
+
+// Hashes the content of each key file, and nothing else of the topology. A key without a file is
+// zero. Throws InputError if a file is missing, too short, or accessible to other users.
+FabricKeys ComputeFabricKeys(const Topology& topology);
+
+// Throws OperationError unless switches with `running` and with `next` accept each other's key.
+void RequireCompatibleKeys(const FabricKeys& running, const FabricKeys& next);
 
 }  // namespace suvi

@@ -84,21 +84,6 @@ std::vector<size_t> TakeComponent(const Topology& topology, size_t first,
   return component;
 }
 
-bool AreRacksConnectedWithout(const Topology& topology, Ipv4Address machine) {
-  std::vector<bool> is_member;
-  is_member.reserve(topology.switches.size());
-  for (const TopologySwitch& entry : topology.switches) {
-    is_member.push_back(entry.endpoint.address != machine);
-  }
-  size_t component_count = 0;
-  for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
-    if (!is_member[rack]) continue;
-    TakeComponent(topology, rack, is_member);
-    ++component_count;
-  }
-  return component_count <= 1;
-}
-
 // Assigns the groups of one switch without hosts in round robin.
 void SpreadSpines(Topology& topology, std::span<const Ipv4Address> machines) {
   size_t spine_count = 0;
@@ -133,6 +118,21 @@ void SeparatePlanes(Topology& topology, std::span<const Ipv4Address> machines) {
 }
 
 }  // namespace
+
+bool AreRacksConnectedWithout(const Topology& topology, Ipv4Address machine) {
+  std::vector<bool> is_member;
+  is_member.reserve(topology.switches.size());
+  for (const TopologySwitch& entry : topology.switches) {
+    is_member.push_back(entry.endpoint.address != machine);
+  }
+  size_t component_count = 0;
+  for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
+    if (!is_member[rack]) continue;
+    TakeComponent(topology, rack, is_member);
+    ++component_count;
+  }
+  return component_count <= 1;
+}
 
 std::vector<Ipv4Address> ListSeparatingMachines(const Topology& topology) {
   std::vector<Ipv4Address> machines = ListMachines(topology);

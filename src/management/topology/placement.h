@@ -13,7 +13,9 @@ namespace suvi {
 void PlaceSwitches(Topology& topology, std::span<const Ipv4Address> machines,
                    uint16_t base_port = kDefaultBasePort);
 
-// Returns the machines whose failure leaves no path between some racks of the other machines.
+// Whether the failure of `machine` leaves a path between any two racks of the other machines.
+bool AreRacksConnectedWithout(const Topology& topology, Ipv4Address machine);
+// Returns the machines for which that is false.
 std::vector<Ipv4Address> ListSeparatingMachines(const Topology& topology);
 
 // Moves the spines, or else all switches without hosts, if that leaves no separating machine and no

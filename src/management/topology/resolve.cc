@@ -166,16 +166,17 @@ void AssignSendGroups(const Topology& topology, std::vector<SwitchConfig>& confi
   }
 }
 
-void AssignFirstRacks(const Topology& topology, std::vector<SwitchConfig>& configs) {
-  const std::vector<RackId> first_racks = ListMachineFirstRacks(topology);
-  std::vector<uint32_t> machine_hashes(topology.addresses.rack_count());
-  for (size_t rack = 0; rack < machine_hashes.size(); ++rack) {
-    machine_hashes[rack] = HashMachine(topology.switches[rack].endpoint.address, first_racks[rack]);
+void AssignPlacements(const Topology& topology, std::vector<SwitchConfig>& configs) {
+  std::vector<Ipv4Address> rack_machines;
+  std::vector<SwitchMove> moves;
+  for (const SwitchConfig& config : configs) {
+    if (config.is_tor()) rack_machines.push_back(config.endpoint.address);
+    if (const uint32_t generation = topology.switches[config.id].move_generation)
+      moves.push_back({config.label, {generation, config.endpoint.address}});
   }
   for (SwitchConfig& config : configs) {
-    if (config.is_tor()) config.rack_machine_hashes = machine_hashes;
-    config.machine_first_rack = first_racks[config.id];
-    for (PortConfig& port : config.ports) port.neighbor_first_rack = first_racks[port.neighbor];
+    if (config.is_tor()) config.rack_machines = rack_machines;
+    config.moves = moves;
   }
 }
 
@@ -189,6 +190,8 @@ SwitchConfig BuildSwitchConfig(const Topology& topology, const SwitchLabels& lab
   config.endpoint = entry.endpoint;
   config.host_ports = entry.host_ports;
   config.addresses = topology.addresses;
+  // Only ToRs read addresses, so a change of prefixes touches no other switch.
+  if (!config.is_tor()) config.addresses.prefixes = config.addresses.sources = {};
   config.settings = topology.settings;
   config.classes = topology.classes;
   config.round_trip = round_trip;
@@ -283,7 +286,8 @@ uint32_t ResolveMaxRunPacketCount(const Topology& topology) {
       kMaxRunSize / mtu);
 }
 
-std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key) {
+std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key,
+                                            const FabricKey& second_key) {
   const Duration round_trip = ComputeRoundTrip(topology);
   const Duration probe_round_trip = ComputeRecordRoundTrip(topology, /*record_size=*/0);
   const std::vector unit_costs(topology.links.size(), Duration(1));
@@ -295,6 +299,7 @@ std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const Fabr
   configs.reserve(topology.switches.size());
   for (size_t id = 0; id < topology.switches.size(); ++id) {
     configs.push_back(BuildSwitchConfig(topology, labels, id, key, round_trip));
+    configs.back().second_key = second_key;
     configs.back().probe_round_trip = probe_round_trip;
     configs.back().diameter = diameter;
     if (configs.back().is_tor()) configs.back().max_run_packet_count = max_run_packet_count;
@@ -304,7 +309,7 @@ std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const Fabr
   for (SwitchConfig& config : configs) config.graph = graph;
   AssignTiers(topology, configs);
   AssignSendGroups(topology, configs);
-  AssignFirstRacks(topology, configs);
+  AssignPlacements(topology, configs);
   return configs;
 }
 

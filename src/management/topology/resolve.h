@@ -31,6 +31,7 @@ int ComputeTopTier(const Topology& topology);
 int ResolveSendGroupCount(const Topology& topology);
 
 // Returns every switch's configuration, indexed by SwitchId.
-std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key);
+std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key,
+                                            const FabricKey& second_key = {});
 
 }  // namespace suvi

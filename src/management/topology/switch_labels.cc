@@ -40,23 +40,11 @@ std::optional<SwitchId> SwitchLabels::FindSwitch(SwitchLabel label) const {
   return entry == ids_.end() ? std::nullopt : std::optional(entry->second);
 }
 
-std::vector<RackId> ListMachineFirstRacks(const Topology& topology) {
-  std::unordered_map<Ipv4Address, RackId> machine_racks;
-  std::vector<RackId> first_racks;
-  for (size_t id = 0; id < topology.switches.size(); ++id) {
-    const auto rack = static_cast<RackId>(std::min(id, topology.addresses.rack_count()));
-    first_racks.push_back(
-        machine_racks.try_emplace(topology.switches[id].endpoint.address, rack).first->second);
-  }
-  return first_racks;
-}
-
 std::vector<uint32_t> HashRackLists(const Topology& topology) {
-  const std::vector<RackId> first_racks = ListMachineFirstRacks(topology);
   std::vector<uint32_t> hashes;
   uint64_t hash = 0;
   for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
-    hash = MixBits(hash + HashText(topology.switches[rack].name) + first_racks[rack]);
+    hash = MixBits(hash + HashText(topology.switches[rack].name));
     hashes.push_back(static_cast<uint32_t>(hash));
   }
   return hashes;

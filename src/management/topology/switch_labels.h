@@ -25,10 +25,6 @@ class SwitchLabels {
   std::unordered_map<SwitchLabel, SwitchId> ids_;
 };
 
-// Returns each switch's SwitchConfig::machine_first_rack. Unlike an address, it identifies a
-// machine in the files of all machines, also behind a relay or after the machine was replaced.
-std::vector<RackId> ListMachineFirstRacks(const Topology& topology);
-
 // Returns SwitchConfig::rack_list_hashes.
 std::vector<uint32_t> HashRackLists(const Topology& topology);
 

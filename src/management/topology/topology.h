@@ -21,6 +21,8 @@ struct TopologySwitch {
   std::vector<uint32_t> links;
   // Switches of one group (a pod) exchange most of their datagrams, and are placed together.
   uint32_t placement_group = 0;
+  // Placement::generation. Only `suvi apply` sets it; no file has it.
+  uint32_t move_generation = 0;
 };
 
 // At most one link joins two switches.
@@ -68,10 +70,10 @@ struct Topology {
   std::map<HostIndex, std::string> host_names;
   // A host belongs to at most one; see servers.h.
   std::vector<Server> servers;
-  // The secret that authenticates link sessions; empty if there is none.
-  std::filesystem::path key_file;
-  // `key_file` as the topology file has it, which may be relative. It is not stored as JSON.
-  std::optional<std::string> key_file_text;
+  // The secrets that authenticate link sessions: none, one, or two during a rotation.
+  std::vector<std::filesystem::path> key_files;
+  // The same as the topology file has them, which may be relative. They are not stored as JSON.
+  std::vector<std::string> key_file_texts;
 };
 
 inline constexpr uint16_t kDefaultBasePort = 11000;

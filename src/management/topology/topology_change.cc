@@ -146,16 +146,42 @@ void AssignNewPorts(const Topology& running, const SwitchMatches& matches, Topol
   }
 }
 
+// Returns `matches` without the switches that `file` moves to another machine. Both files have the
+// switches of `running`.
+SwitchMatches ExcludeMovedSwitches(const Topology& running, const Topology& previous_file,
+                                   const Topology& file, SwitchMatches matches) {
+  const std::vector<Ipv4Address> machines = ListMachines(file);
+  for (size_t id = 0; id < matches.size(); ++id) {
+    const Ipv4Address machine = file.switches[id].endpoint.address;
+    const Ipv4Address running_machine = running.switches[matches[id].value()].endpoint.address;
+    if (machine != running_machine &&
+        (machine != previous_file.switches[*matches[id]].endpoint.address ||
+         !std::ranges::binary_search(machines, running_machine))) {
+      matches[id].reset();
+    }
+  }
+  return matches;
+}
+
 // If `previous_file` is null, any endpoint of the file may differ from the running one.
-void KeepEndpoints(const Topology& running, const Topology* previous_file,
-                   const SwitchMatches& matches, TopologyChange& change) {
+void KeepEndpoints(const Topology& running, const Topology* previous_file, SwitchMatches matches,
+                   TopologyChange& change) {
   const std::vector<TopologySwitch> listed_switches = change.target.switches;
-  FillEmptyMachines(running, matches, change.target);
+  if (previous_file == nullptr) {
+    FillEmptyMachines(running, matches, change.target);
+  } else {
+    matches = ExcludeMovedSwitches(running, *previous_file, change.target, matches);
+    // A move shifts the default ports of the switches that stay.
+    if (std::ranges::count(matches, std::optional<SwitchId>()) > 0) previous_file = nullptr;
+  }
   AssignNewPorts(running, matches, change.target);
   std::vector<std::string> kept_endpoints;
   for (size_t id = 0; id < matches.size(); ++id) {
     TopologySwitch& entry = change.target.switches[id];
-    if (matches[id]) entry.endpoint = running.switches[*matches[id]].endpoint;
+    if (matches[id]) {
+      entry.endpoint = running.switches[*matches[id]].endpoint;
+      entry.move_generation = running.switches[*matches[id]].move_generation;
+    }
     const std::string endpoint = FormatEndpoint(entry.endpoint);
     const std::string listed_endpoint = FormatEndpoint(listed_switches[id].endpoint);
     if (endpoint == listed_endpoint) continue;
@@ -305,6 +331,18 @@ uint32_t ComputeTopologyDigest(const Topology& topology) {
   sum += HashRackLists(topology).back() +
          MixBits(uint64_t{topology.addresses.network} << 8 | topology.addresses.rack_prefix_length);
   return MixBits(sum) % INT32_MAX + 1;
+}
+
+std::vector<SwitchId> ListMovedSwitches(const Topology& topology, const Topology& other) {
+  const SwitchMatches matches = MatchSwitches(topology, other);
+  std::vector<SwitchId> ids;
+  for (size_t id = 0; id < matches.size(); ++id) {
+    if (matches[id] &&
+        other.switches[*matches[id]].endpoint.address != topology.switches[id].endpoint.address) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
 }
 
 std::vector<uint32_t> ListMissingLinks(const Topology& topology, const Topology& other) {

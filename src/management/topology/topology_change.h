@@ -14,10 +14,11 @@ struct TopologyChange {
   std::vector<std::string> kept_values;
 };
 
-// Endpoints and probe_period cannot change while a fabric runs, but `suvi generate` derives them
-// from the set of switches. So if `file` has another set, the running values are kept, as they are
-// while later files repeat the values of `previous_file`. The result depends only on the arguments,
-// so machines that apply the same files agree on it. `core_count` is as for ResolveSettings.
+// `suvi generate` derives endpoints and probe_period from the set of switches. So if `file` has
+// another set, the running values are kept, as they are while later files repeat the values of
+// `previous_file`. With the same set, a switch moves if `file` gives it another machine. The result
+// depends only on the arguments, so machines that apply the same files agree on it. `core_count` is
+// as for ResolveSettings.
 //
 // Throws OperationError, with the reason, if the change renumbers a host or needs `suvi down`.
 TopologyChange PlanTopologyChange(const Topology& running, const Topology& previous_file,
@@ -27,6 +28,9 @@ TopologyChange PlanTopologyChange(const Topology& running, const Topology& previ
 // Returns TopologyRevision::digest. It covers the file's `generation`, and the switches, endpoints,
 // links, hosts and prefixes in any order, but no setting: those may differ between machines.
 uint32_t ComputeTopologyDigest(const Topology& topology);
+
+// Returns the switches of `topology` that `other` has on another machine.
+std::vector<SwitchId> ListMovedSwitches(const Topology& topology, const Topology& other);
 
 // Returns the indexes of the links of `topology` whose ends `other` does not join.
 std::vector<uint32_t> ListMissingLinks(const Topology& topology, const Topology& other);

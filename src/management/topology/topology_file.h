@@ -38,5 +38,7 @@ struct ClosFile {
 std::string FormatClosFile(const ClosFile& file);
 // Returns a topology file that lists every switch and link.
 std::string FormatTopology(const Topology& topology);
+// The same with key_file as its own file had it, for machines that keep both in another directory.
+std::string FormatPortableTopology(Topology topology);
 
 }  // namespace suvi

@@ -268,13 +268,23 @@ void ReadTaps(Topology& topology, const YamlMap& root) {
 void ReadKeyPath(Topology& topology, const YamlMap& root,
                  const std::filesystem::path& topology_path) {
   const YamlValue* entry = root.Find("key_file");
-  const std::string name = entry != nullptr         ? entry->GetText()
-                           : IsOnLoopback(topology) ? "none"
-                                                    : std::string(kDefaultKeyFile);
-  if (NormalizeName(name) == "none") return;
-  if (name.empty()) root.Get("key_file").Fail("expected a path or none");
-  topology.key_file = std::filesystem::absolute(topology_path.parent_path() / name);
-  topology.key_file_text = name;
+  const auto add_key_file = [&](const std::string& name) {
+    topology.key_files.push_back(std::filesystem::absolute(topology_path.parent_path() / name));
+    topology.key_file_texts.push_back(name);
+  };
+  if (entry == nullptr) {
+    if (!IsOnLoopback(topology)) add_key_file(std::string(kDefaultKeyFile));
+    return;
+  }
+  const std::vector<YamlValue> items = entry->GetListItems();
+  if (items.empty() || items.size() > 2) entry->Fail("expected a path, two paths or none");
+  for (const YamlValue& item : items) {
+    const std::string name = item.GetText();
+    const bool is_none = NormalizeName(name) == "none";
+    if (is_none && items.size() == 1) return;
+    if (is_none || name.empty()) item.Fail("expected a path, two paths or none");
+    add_key_file(name);
+  }
 }
 
 Settings ReadSettings(const YamlValue* value) {

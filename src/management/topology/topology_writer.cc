@@ -16,6 +16,13 @@ std::string FormatScalar(const std::string& text) {
   return emitter.c_str();
 }
 
+std::string FormatKeyFiles(const std::vector<std::string>& paths) {
+  if (paths.size() < 2) return paths.empty() ? "none" : FormatScalar(paths.front());
+  YAML::Emitter emitter;
+  emitter << YAML::Flow << paths;
+  return emitter.c_str();
+}
+
 std::string FormatSettingsSection(const Settings& settings) {
   std::string text;
   for (const auto& [key, value] : FormatChangedSettings(settings)) {
@@ -117,12 +124,17 @@ std::string FormatClosFile(const ClosFile& file) {
   return text + FormatSettingsSection(file.settings);
 }
 
+std::string FormatPortableTopology(Topology topology) {
+  topology.key_files = {topology.key_file_texts.begin(), topology.key_file_texts.end()};
+  return FormatTopology(topology);
+}
+
 std::string FormatTopology(const Topology& topology) {
   const Ipv4Network network = topology.file_network.value_or(GetFabricNetwork(topology.addresses));
   std::string text =
       fmt::format("version: {}\nnetwork: {}\nkey_file: {}\n", kTopologyFormatVersion,
                   FormatIpv4Network(network),
-                  topology.key_file.empty() ? "none" : FormatScalar(topology.key_file));
+                  FormatKeyFiles({topology.key_files.begin(), topology.key_files.end()}));
   if (topology.generation != 0) text += fmt::format("generation: {}\n", topology.generation);
   text += FormatSettingsSection(topology.settings) + FormatSwitchesSection(topology) +
           FormatLinksSections(topology) + FormatHostsSection(topology) +

@@ -48,7 +48,7 @@ TEST(OutdatedSwitchTest, OnlyALiveSwitchOnTheExpectedMachineCutsARackOff) {
     fabric.RunFor(10ms);
     SwitchConfig config = fabric.GetSwitch("tor-0-0").config();
     const SwitchConfig& other = fabric.GetSwitch("agg-0-1").config();
-    config.rack_machine_hashes[1] = HashMachine(other.endpoint.address, other.machine_first_rack);
+    config.rack_machines[1] = other.endpoint.address;
     fabric.Reconfigure(config);
     fabric.RunFor(20ms);
     EXPECT_EQ(get_status(), is_dead_first ? RouteStatus::kTrusted : RouteStatus::kNone);

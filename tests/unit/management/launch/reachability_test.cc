@@ -19,6 +19,11 @@ Topology BuildRing(size_t detour_length) {
   return topology;
 }
 
+auto FindDisconnectedRacks(const Topology& topology, const UsableGraph& before,
+                           const UsableGraph& after) {
+  return FindDisconnectedSwitches(topology, before, after, std::to_array<SwitchId>({0, 1}));
+}
+
 UsableGraph MakeIntactGraph(const Topology& topology) {
   return {std::vector(topology.switches.size(), true), std::vector(topology.links.size(), true)};
 }

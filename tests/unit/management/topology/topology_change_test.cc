@@ -72,6 +72,20 @@ TEST(TopologyChangeTest, NewPodKeepsEndpointsAndProbePeriod) {
   }
 }
 
+TEST(TopologyChangeTest, MovesOnlyTheSwitchesThatTheFileGivesAnotherMachine) {
+  const Topology running = Resolve(ParseClos(2, "machines: [127.0.0.2, 127.0.0.3]\n"));
+  // In the file, the default ports of other switches shift.
+  const Topology file = ParseClos(
+      2, "machines: [127.0.0.2, 127.0.0.3]\nswitches: [{name: agg-0-0, machine: 127.0.0.4}]");
+  const TopologyChange change = PlanTopologyChange(running, running, file);
+  EXPECT_THAT(change.differences,
+              ElementsAre(HasSubstr("~ switch agg-0-0: 127.0.0.2:11002 -> 127.0.0.4:11000")));
+  EXPECT_THAT(PlanTopologyChange(change.target, file, file).differences, IsEmpty());
+  EXPECT_EQ(
+      ListMovedSwitches(running, PlanTopologyChange(change.target, file, running).target).size(),
+      0);
+}
+
 TEST(TopologyChangeTest, RefusesWithTheReason) {
   EXPECT_THAT(
       DescribeRefusal(ParseClos(2, "", 3)),

@@ -113,9 +113,15 @@ TEST(TopologyFileTest, OverridesOneLinkOfAClos) {
 }
 
 TEST(TopologyFileTest, FabricOffLoopbackHasAKeyFileUnlessItOptsOut) {
-  EXPECT_EQ(ParseAfterClos("").key_file, "");
-  EXPECT_EQ(ParseAfterClos("machines: 192.0.2.1").key_file, "/lab/suvi.key");
-  EXPECT_EQ(ParseAfterClos("machines: 192.0.2.1\nkey_file: none").key_file, "");
+  using Paths = std::vector<std::filesystem::path>;
+  EXPECT_EQ(ParseAfterClos("").key_files, Paths());
+  EXPECT_EQ(ParseAfterClos("machines: 192.0.2.1").key_files, Paths{"/lab/suvi.key"});
+  EXPECT_EQ(ParseAfterClos("machines: 192.0.2.1\nkey_file: none").key_files, Paths());
+  const Topology rotating = ParseAfterClos("key_file: ['a, b', /c]");
+  EXPECT_EQ(ParseTopology(FormatTopology(rotating), "/lab/next.yaml").key_files,
+            Paths({"/lab/a, b", "/c"}));
+  for (const char* text : {"key_file: [a, b, c]", "key_file: [a, none]", "key_file: []"})
+    EXPECT_THROW(ParseAfterClos(text), InputError) << text;
 }
 
 TEST(TopologyFileTest, ErrorsNameFileLineAndCause) {

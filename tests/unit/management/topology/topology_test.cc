@@ -86,7 +86,7 @@ TEST(SwitchConfigTest, NeighborsAgreeAndJsonIsExact) {
   Topology topology = BuildClos(GetPreset("small"));
   topology.settings.batch_interval = microseconds(200);
   topology.settings = ResolveSettings(topology, 32);
-  const std::vector<SwitchConfig> configs = MakeSwitchConfigs(topology, ComputeFabricKey(topology));
+  const std::vector<SwitchConfig> configs = MakeSwitchConfigs(topology, {});
   // Each way: four links of 100 us delay and 100 us batching, two at 120 us and two at 60 us for
   // 1,500 bytes.
   EXPECT_EQ(configs[0].round_trip, microseconds(2 * (4 * 200 + 2 * 120 + 2 * 60)));
@@ -103,30 +103,51 @@ TEST(SwitchConfigTest, NeighborsAgreeAndJsonIsExact) {
 
 TEST(FabricKeyTest, DependsOnlyOnAPrivateKeyFile) {
   Topology topology = BuildClos(GetPreset("small"));
-  EXPECT_EQ(ComputeFabricKey(topology), FabricKey{});
+  EXPECT_EQ(ComputeFabricKeys(topology).front(), FabricKey{});
 
-  topology.key_file = testing::TempDir() + "suvi-key-" + std::to_string(getpid());
-  EXPECT_THAT([&] { ComputeFabricKey(topology); }, ThrowsInputError("cannot read key_file"));
-  WriteTextFile(topology.key_file, "short\n");
-  EXPECT_THAT([&] { ComputeFabricKey(topology); }, ThrowsInputError("must hold 16"));
-  WriteTextFile(topology.key_file, "0123456789abcdef\n");
+  const std::filesystem::path path = testing::TempDir() + "suvi-key-" + std::to_string(getpid());
+  topology.key_files = {path};
+  EXPECT_THAT([&] { ComputeFabricKeys(topology); }, ThrowsInputError("cannot read key_file"));
+  WriteTextFile(path, "short\n");
+  EXPECT_THAT([&] { ComputeFabricKeys(topology); }, ThrowsInputError("must hold 16"));
+  WriteTextFile(path, "0123456789abcdef\n");
   for (const int mode : {0644, 0640, 0602}) {
-    std::filesystem::permissions(topology.key_file, static_cast<std::filesystem::perms>(mode));
-    EXPECT_THAT([&] { ComputeFabricKey(topology); }, ThrowsInputError("chmod 600"));
+    std::filesystem::permissions(path, static_cast<std::filesystem::perms>(mode));
+    EXPECT_THAT([&] { ComputeFabricKeys(topology); }, ThrowsInputError("chmod 600"));
   }
   const auto compute_key = [&](const std::string& content) {
-    WriteTextFile(topology.key_file, content);
-    std::filesystem::permissions(topology.key_file, static_cast<std::filesystem::perms>(0600));
-    return ComputeFabricKey(topology);
+    WriteTextFile(path, content);
+    std::filesystem::permissions(path, static_cast<std::filesystem::perms>(0600));
+    return ComputeFabricKeys(topology).front();
   };
   const FabricKey key = compute_key("0123456789abcdef\n");
   EXPECT_NE(key, FabricKey{});
   EXPECT_NE(compute_key("0123456789abcdeF\n"), key);
   EXPECT_EQ(compute_key("0123456789abcdef\r\n"), key);
   Topology larger_topology = BuildClos(GetPreset("medium"));
-  larger_topology.key_file = topology.key_file;
-  EXPECT_EQ(ComputeFabricKey(larger_topology), key);
-  std::filesystem::remove(topology.key_file);
+  larger_topology.key_files = {path};
+  EXPECT_EQ(ComputeFabricKeys(larger_topology).front(), key);
+  std::filesystem::remove(path);
+}
+
+TEST(FabricKeyTest, ChangesOnlyInStepsThatKeepBothEndsCompatible) {
+  const FabricKey old_key{1};
+  const FabricKey new_key{2};
+  const std::vector<FabricKeys> steps = {
+      {old_key}, {old_key, new_key}, {new_key, old_key}, {new_key}};
+  for (size_t from = 0; from < steps.size(); ++from) {
+    for (size_t to = from; to < steps.size(); ++to) {
+      if (to - from <= 1) {
+        RequireCompatibleKeys(steps[from], steps[to]);
+        RequireCompatibleKeys(steps[to], steps[from]);
+      } else {
+        EXPECT_THROW(RequireCompatibleKeys(steps[from], steps[to]), OperationError);
+        EXPECT_THROW(RequireCompatibleKeys(steps[to], steps[from]), OperationError);
+      }
+    }
+  }
+  EXPECT_THROW(RequireCompatibleKeys({}, {old_key}), OperationError);
+  EXPECT_THROW(RequireCompatibleKeys({old_key}, {}), OperationError);
 }
 
 }  // namespace

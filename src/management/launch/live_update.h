@@ -1,0 +1,16 @@
+// Gives running switches another configuration without a new process; see CopyLiveFields.
+#pragma once
+
+#include <set>
+
+#include "management/launch/transaction.h"
+
+namespace suvi {
+
+// Offers each of `configs` to its local switch, all in parallel. Returns the ids of the switches
+// that have taken theirs. The others are unchanged: they are dead, or need a new process for it.
+// Throws OperationError, once all have answered or timed out, if one has not.
+std::set<SwitchId> UpdateRunningSwitches(Transaction& transaction,
+                                         std::span<const SwitchConfig* const> configs);
+
+}  // namespace suvi
