@@ -333,6 +333,13 @@ Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
   const bool has_short_hold = variant == ScenarioVariant::kShortHold;
   Scenario scenario = GenerateBaseScenario(seed);
   Choices choices(MixBits(~seed));
+  if (variant == ScenarioVariant::kMoves) {
+    scenario.has_moves = true;
+    scenario.model.has_fabric_key = choices.DrawChance(0.5);
+    scenario.faults.clear();
+    scenario.outages.clear();
+    return scenario;
+  }
   const bool has_stale_state = variant == ScenarioVariant::kStaleState;
   if (has_stale_state) AddStaleStateFaults(choices, scenario);
   scenario.has_overload_check = variant == ScenarioVariant::kOverload;

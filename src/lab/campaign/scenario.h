@@ -95,11 +95,13 @@ enum class ScenarioVariant : uint8_t {
   kOverload,
   // Some switches are slow, but send their heartbeats on time.
   kLateBatches,
+  // Instead of the faults and traffic: machines are replaced, and return; see move_check.h.
+  kMoves,
 };
 template <>
 inline constexpr auto kEnumNames<ScenarioVariant> =
     std::to_array<std::string_view>({"default", "short-hold", "slow-checks", "apply", "crashes",
-                                     "stale-state", "overload", "late-batches"});
+                                     "stale-state", "overload", "late-batches", "moves"});
 
 struct Scenario {
   uint64_t seed = 0;
@@ -124,6 +126,7 @@ struct Scenario {
   // At the end, another topology is applied and rolled back under traffic.
   bool has_topology_changes = false;
   bool has_overload_check = false;
+  bool has_moves = false;
 };
 
 // Each kind of fault is switched on in only some scenarios, so that none masks the others.

@@ -10,6 +10,7 @@
 #include "lab/campaign/invariant_monitor.h"
 #include "lab/campaign/lasting_faults.h"
 #include "lab/campaign/loss_log.h"
+#include "lab/campaign/move_check.h"
 #include "lab/campaign/overload_check.h"
 #include "lab/campaign/probe_fallback_check.h"
 #include "lab/campaign/test_hosts.h"
@@ -384,6 +385,7 @@ std::string ScenarioRun::FormatSwitches() const {
 }  // namespace
 
 ScenarioResult RunScenario(const Scenario& scenario, bool with_details) {
+  if (scenario.has_moves) return RunMoves(scenario);
   ScenarioRun run(scenario);
   ScenarioResult result;
   std::string overload_details;

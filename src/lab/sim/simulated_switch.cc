@@ -95,6 +95,11 @@ void SimulatedSwitch::Reconfigure(TimePoint now, SwitchConfig config) {
   CreateCore(now, state);
 }
 
+void SimulatedSwitch::UpdateConfig(SwitchConfig config) {
+  config_ = std::move(config);
+  core_ ? core_->Reconfigure(config_) : shared_state_.Reconfigure(config_);
+}
+
 // A process would map more of the same file.
 void SimulatedSwitch::PrepareCustodyMemory() {
   const size_t size = GetMaxCustodySize(config_);

@@ -72,6 +72,8 @@ class SimulatedSwitch : private SwitchOutput {
   // the first configuration. Datagrams on their way here are lost. Throws OperationError,
   // and changes nothing, if the state does not fit `config`.
   void Reconfigure(TimePoint now, SwitchConfig config);
+  // The same for a change of live fields, which a process that is not dead takes itself.
+  void UpdateConfig(SwitchConfig config);
   // Has no effect on a dead process.
   void SetPaused(bool is_paused);
 
