@@ -33,14 +33,16 @@ class ApplyCommand : public TransactionCommand {
         generation != reconfiguration.generation()) {
       fmt::print("generation {} -> {}\n", generation, reconfiguration.generation());
     }
-    fmt::print("{} local switches to reconfigure\n", reconfiguration.CountOutdatedSwitches());
+    fmt::print("{} local switches to reconfigure\n", reconfiguration.outdated_switch_count());
+    if (is_dry_run_ && reconfiguration.outdated_switch_count() > 0)
+      fmt::print("{} of them need a new process\n", reconfiguration.CountNewProcesses());
     static_cast<void>(std::fflush(stdout));
     if (is_dry_run_) return;
 
     // A machine that starts later must agree with the others on the values that they kept.
     const std::filesystem::path applied_path = run_directory() / kAppliedFileName;
     std::optional<PendingRunDirectoryFile> applied_file;
-    if (ListMachines(change.target).size() > 1) {
+    if (ListMachines(change.target).size() > 1 || !change.target.addresses.host_indexes.empty()) {
       applied_file.emplace(applied_path, FormatPortableTopology(change.target));
     }
     reconfiguration.Apply([&](const std::string& switch_name, std::string_view action) {

@@ -88,17 +88,16 @@ class PingCommand : public FabricCommand {
   // Host port 0 represents a rack without a free one.
   std::vector<HostIndex> SelectDefaultHosts(const Fabric& fabric,
                                             const std::vector<HostIndex>& free_hosts) const {
-    const std::vector<HostIndex>& first_hosts = fabric.topology().addresses.first_hosts;
     std::vector<HostIndex> hosts;
-    for (size_t rack = 0; rack + 1 < first_hosts.size(); ++rack) {
+    for (size_t rack = 0; rack < fabric.topology().addresses.rack_count(); ++rack) {
       if (!fabric.IsLocal(rack)) continue;
-      const auto begin = std::ranges::lower_bound(free_hosts, first_hosts[rack]);
-      const auto end = std::ranges::lower_bound(free_hosts, first_hosts[rack + 1]);
-      if (begin == end) {
-        hosts.push_back(first_hosts[rack]);
-      } else {
-        hosts.insert(hosts.end(), begin, selects_all_hosts_ ? end : begin + 1);
-      }
+      std::vector<HostIndex> rack_hosts = ListRackHosts(fabric.topology().addresses, rack);
+      const HostIndex first_host = rack_hosts.front();
+      std::erase_if(rack_hosts,
+                    [&](HostIndex host) { return !std::ranges::binary_search(free_hosts, host); });
+      if (rack_hosts.empty()) rack_hosts = {first_host};
+      hosts.insert(hosts.end(), rack_hosts.begin(),
+                   selects_all_hosts_ ? rack_hosts.end() : rack_hosts.begin() + 1);
     }
     return hosts;
   }

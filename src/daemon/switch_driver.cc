@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/system_time.h"
@@ -157,7 +158,7 @@ void SwitchDriver::Run() {
     heartbeat_.RecordProgress(now);
     core_.BeginBatch(now, wake_delay);
     deadline = RunBatch(now);
-    if (HasPendingHostWork()) deadline = now;
+    if (HasPendingHostWork() || std::exchange(is_reconfigured_, false)) deadline = now;
     heartbeat_.FinishBatch(std::max(deadline, core_.scheduler().GetEarliestTime()));
   }
 }
@@ -222,6 +223,7 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
   TimePoint deadline = core_.FinishBatch();
 
   if (reload_count_ > 0) AdvanceReloads();
+  if (next_prefixes_) UpdatePortPrefixes();
   control_.HandleRequests([this](const nlohmann::json& request, ControlConnection& connection) {
     HandleRequest(request, connection);
   });

@@ -70,6 +70,7 @@ class SwitchDriver final : private SwitchOutput {
   void HandleRequest(const nlohmann::json& request, ControlConnection& connection);
   // Returns false, and changes nothing, if the configuration needs a new process.
   bool Reconfigure();
+  void UpdatePortPrefixes();
   std::optional<std::vector<uint8_t>> AnswerStrayHello(Bytes datagram, Ipv4Address source);
   nlohmann::json ExchangeEchoes(const nlohmann::json& request);
   // Once a prefix has moved; see SourcePermits.
@@ -109,6 +110,10 @@ class SwitchDriver final : private SwitchOutput {
   size_t reload_count_ = 0;
   // The last SourcePermits::step_count for which each port has an input end.
   uint64_t recorded_step_count_ = 0;
+  // In this batch, after the core has returned its deadline.
+  bool is_reconfigured_ = false;
+  // The core's prefixes, until config_ has them too.
+  std::optional<std::vector<HostPrefix>> next_prefixes_;
   // The hellos from unknown sources that may still be checked before stray_hello_refill_time_.
   size_t stray_hello_budget_ = 0;
   TimePoint stray_hello_refill_time_;

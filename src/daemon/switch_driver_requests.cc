@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/text_file.h"
@@ -124,12 +125,25 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
 
 bool SwitchDriver::Reconfigure() {
   const std::string path = GetUpdateFileName(config_.name);
-  const SwitchConfig next = ParseSwitchConfigJson(ReadTextFile(path));
+  SwitchConfig next = ParseSwitchConfigJson(ReadTextFile(path));
   if (!DiffersOnlyInLiveFields(config_, next) || !core_.CanReconfigure(next)) return false;
   std::filesystem::rename(path, GetConfigFileName(config_.name));
+  core_.Reconfigure(next);
+  is_reconfigured_ = true;
+  next_prefixes_ = std::exchange(next.addresses.prefixes, config_.addresses.prefixes);
   links_.UpdateNeighbors([&] { CopyLiveFields(next, config_); });
-  core_.Reconfigure(config_);
+  UpdatePortPrefixes();
   return true;
+}
+
+// A TAP port groups its queued frames by their destination's owner, and orders fragments by that.
+void SwitchDriver::UpdatePortPrefixes() {
+  if (std::ranges::any_of(hosts_, [](const HostAttachment& host) {
+        return host.port->is_tap() && host.port->GetMaxUnreadSize() > 0;
+      })) {
+    return;
+  }
+  config_.addresses.prefixes = std::exchange(next_prefixes_, std::nullopt).value();
 }
 
 void SwitchDriver::RecordInputEnds() {

@@ -190,7 +190,7 @@ TimePoint EmulatedSwitch::FinishBatch() {
 }
 
 bool EmulatedSwitch::CanReconfigure(const SwitchConfig& config) const {
-  return parts_->core.limits().HasBuffersFor(config);
+  return parts_->core.CanReconfigure(config);
 }
 
 void EmulatedSwitch::Reconfigure(const SwitchConfig& config) {

@@ -1,9 +1,14 @@
 """Small fabrics that a test describes switch by switch, and changes with `suvi apply`."""
 
+import contextlib
+import fcntl
 import json
+import os
 import socket
 import struct
 import subprocess
+import threading
+import time
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -15,6 +20,8 @@ from installation import install_programs, install_switch_script
 SWITCHES = {"tor-0": 1, "tor-1": 1, "agg-0": 0, "agg-1": 0}
 LINKS = ["tor-0:agg-0", "tor-0:agg-1", "tor-1:agg-0", "tor-1:agg-1"]
 THREE_RACKS = {"switches": SWITCHES | {"tor-2": 1}, "links": [*LINKS, "tor-2:agg-0", "tor-2:agg-1"]}
+# No switch takes this in its running process.
+RESTART_SETTINGS = {"hold_timeout": "50s"}
 # No stall of the machine makes a ToR give packets up.
 SETTINGS = DEFAULT_SETTINGS | {"hold_timeout": "60s"}
 
@@ -69,6 +76,34 @@ fi
 exec "$0.real" "$@"
 """)
     return suvi.with_name("suvi-switch.pid")
+
+
+def delay_reconfiguration(fabric: Fabric, name: str = "tor-0") -> Path:
+    """The same for the next successor that `apply` starts, which runs no installed script.
+
+    Its configuration file is a FIFO, which yields the content once the returned file is removed.
+    """
+    directory = Path(fabric.query("status")["directory"])
+    path, pid_path = directory / f"{name}.next", fabric.directory / f"{name}.pid"
+    path.unlink(missing_ok=True)
+    os.mkfifo(path)
+
+    def relay_configuration() -> None:
+        text = path.read_text()
+        with contextlib.suppress(BrokenPipeError), path.open("w") as fifo:
+            path.unlink()
+            path.write_text(text)
+            with (directory / f"{name}.lock").open() as lock:
+                holder = fcntl.fcntl(lock, fcntl.F_GETLK,
+                                     struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 1, 1, 0))
+            pid_path.with_suffix(".new").write_text(str(struct.unpack("hhqqi4x", holder)[4]))
+            pid_path.with_suffix(".new").rename(pid_path)
+            while pid_path.exists():
+                time.sleep(0.02)
+            fifo.write(text)
+
+    threading.Thread(target=relay_configuration, daemon=True).start()
+    return pid_path
 
 
 def get_launcher_pid(fabric: Fabric) -> int:

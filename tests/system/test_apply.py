@@ -1,16 +1,17 @@
 """`suvi apply`. bench/apply_under_load.py measures the gaps that hosts see."""
 
+import contextlib
 import os
 import signal
 import socket
 import subprocess
+import threading
 
 import pytest
 
-from graph_fabric import apply_graph, start_graph
+from graph_fabric import apply_graph, delay_reconfiguration, read_pid, start_graph
 from harness import (LOOPBACK_ADDRESSES, assert_delivery, create_machines, format_settings,
                      wait_until)
-from installation import install_switch_script, start_installed_fabric
 from namespace_hosts import (REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace, ping,
                              run_ip)
 from numbered_traffic import PAYLOAD_SIZE, check_half_load
@@ -106,7 +107,7 @@ def test_refusals_and_dry_run_change_nothing(fabric):
 
     assert_refusal("probe_period from 50ms to 60ms needs", settings={"probe_period": "60ms"})
     assert_refusal("--machine is", "--machine", LOOPBACK_ADDRESSES[1], expected_status=2)
-    fabric.generate(hosts_per_rack=3)
+    fabric.generate(hosts_per_rack=1)
     assert_refusal("renumber")
     fabric.generate(pods=1)
     assert_refusal("remove host 7")
@@ -125,6 +126,56 @@ def test_refusals_and_dry_run_change_nothing(fabric):
     assert "+ switch agg-2-0" in apply_file(fabric, "--dry-run").stdout
     assert list_pids(fabric) == pids
     assert_delivery(sender, receiver)
+
+
+def test_rates_prefixes_and_classes_change_in_the_running_processes(start_fabric):
+    fabric = start_fabric("--explicit", **SHAPE)
+    pids = list_pids(fabric)
+    hosts = [fabric.connect_host(index) for index in range(8)]
+    edit_file(fabric, "  - tor-1-1:agg-1-1\n",
+              '  - {link: "tor-1-1:agg-1-1", rate: 3Mbit, delay: 1ms}\n')
+    edit_file(fabric, "links:", "hosts: [{host: 7, prefixes: [10.1.0.0/16]}]\n"
+                                "classes: {bulk: {dscp: [63]}}\nlinks:")
+    assert "0 of them need a new process" in apply_file(fabric, "--dry-run").stdout
+    with check_half_load(fabric, hosts):
+        assert "~ class bulk" in apply_file(fabric).stdout
+    assert list_pids(fabric) == pids
+    link = fabric.get_link("tor-1-1", "agg-1-1")
+    assert (link["rate_bps"], link["delay_s"]) == (3e6, 0.001)
+    hosts[0].send_udp("10.1.2.3", b"by prefix")
+    assert hosts[7].receive_udp() == b"by prefix"
+    assert_applied(fabric)
+
+
+def test_host_that_is_added_to_the_first_rack_gets_the_next_index(start_fabric):
+    fabric = start_fabric("--explicit", **SHAPE)
+    hosts = [fabric.connect_host(index) for index in range(8)]
+    rows = fabric.query("status")["hosts"]
+    edit_file(fabric, "name: tor-0-0, hosts: 2", "name: tor-0-0, hosts: 3")
+    grown_text = fabric.topology.read_text()
+    edit_file(fabric, "links:", "hosts: [{host: 7, name: storage}]\nlinks:")
+    assert "`host_indexes: {2: 8}` for tor-0-0" in apply_file(fabric, expected_status=3).stderr
+    fabric.topology.write_text(grown_text)
+    with check_half_load(fabric, hosts):
+        assert "applied.yaml" in apply_file(fabric).stdout
+    assert fabric.query("status")["hosts"][:8] == rows
+    new_host = fabric.connect_host(8)
+    assert (new_host.host["switch"], new_host.ip) == ("tor-0-0", "198.18.0.4")
+    assert_delivery(new_host, hosts[7])
+    assert_delivery(hosts[2], new_host)
+
+    applied_path = fabric.directory / "applied.yaml"
+    applied_path.write_text((fabric.run_directory / "applied.yaml").read_text())
+    flows_path = fabric.directory / "flows.csv"
+    flows_path.write_text(fabric.run("workload", "permutation", "--topology", applied_path,
+                                     "--duration=200ms").stdout)
+    fabric.run("simulate", applied_path, "--flows", flows_path, "--output-dir",
+               fabric.directory / "result")
+    new_host.close()
+    edit_file(fabric, "name: tor-0-0, hosts: 3", "name: tor-0-0, hosts: 2")
+    wait_until(lambda: not fabric.query("status")["hosts"][8]["is_connected"])
+    apply_file(fabric)
+    assert fabric.query("status")["hosts"] == rows
 
 
 def test_killed_apply_leaves_a_working_fabric_and_runs_again(start_fabric):
@@ -218,22 +269,22 @@ def assert_applied(fabric):
 
 
 @pytest.mark.parametrize("failure", ["refusal", "crash", "SIGTERM"])
-def test_apply_that_cannot_finish_rolls_back(make_fabric, failure):
-    fabric, suvi = start_installed_fabric(make_fabric, **SHAPE)
+def test_apply_that_cannot_finish_rolls_back(start_fabric, failure):
+    fabric = start_fabric(**SHAPE)
     pids = list_pids(fabric)
-    action = {"refusal": "exit 3", "crash": f"kill -9 {pids['agg-1-0']} && sleep 0.1 && exit 3",
-              "SIGTERM": "true"}[failure]
-    install_switch_script(suvi, f"""
-[ "$2 $3" = "agg-1-0 --take-over" ] && {action}
-exec "$0.real" "$@"
-""")
+    pid_path = delay_reconfiguration(fabric, "agg-1-0")
     fabric.generate(pods=3, **SHAPE)
-    with check_half_load(fabric), subprocess.Popen(
-            [suvi, "apply", fabric.topology, *format_settings()], env=fabric.environment, text=True,
-            stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
-        assert any(line.endswith("reconfigured\n") for line in process.stdout)
+    with check_half_load(fabric), fabric.spawn(
+            "apply", fabric.topology, *format_settings(), stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE) as process:
+        successor_pid = read_pid(pid_path)
         if failure == "SIGTERM":
             process.terminate()
+            pid_path.unlink()
+        for pid in {"refusal": [successor_pid], "crash": [pids["agg-1-0"], successor_pid],
+                    "SIGTERM": []}[failure]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
         assert "previous topology again" in process.stderr.read() and process.wait() == 3
     wait_until_healthy(fabric)
     assert list_pids(fabric).keys() == pids.keys()
@@ -250,18 +301,14 @@ def test_apply_of_a_link_too_slow_for_probes_finishes_or_changes_nothing(start_f
     assert_applied(fabric)
 
 
-def test_previous_file_undoes_the_handover_that_a_killed_apply_has_left(make_fabric):
-    fabric, suvi = start_installed_fabric(make_fabric, **LINE_SHAPE)
-    marker = suvi.with_name("suvi-switch.delayed")
-    install_switch_script(suvi, """
-[ "$3" = --take-over ] && mkdir "$0.delayed" 2>/dev/null && sleep 1
-exec "$0.real" "$@"
-""")
+def test_previous_file_undoes_the_handover_that_a_killed_apply_has_left(start_fabric):
+    fabric = start_fabric(**LINE_SHAPE)
+    pid_path = delay_reconfiguration(fabric, "spine-0-0")
     pid = list_pids(fabric)["spine-0-0"]
-    with subprocess.Popen([suvi, "apply", fabric.topology, *format_settings(LONG_HOLD)],
-                          env=fabric.environment) as process:
-        wait_until(marker.exists)
+    with fabric.spawn("apply", fabric.topology, *format_settings(LONG_HOLD)) as process:
+        read_pid(pid_path)
         process.kill()
+    threading.Timer(1, pid_path.unlink).start()
     apply_file(fabric)
     wait_until(lambda: list_pids(fabric)["spine-0-0"] != pid)
     assert "\n0 local switches" in apply_file(fabric, "--dry-run").stdout

@@ -6,8 +6,8 @@ import signal
 import time
 
 from flow_runs import HEADER, assert_clean_delivery, read_summary, write_file
-from graph_fabric import (LINKS, SWITCHES, apply_graph, delay_successor, read_pid, spawn_apply,
-                          start_graph, start_installed_graph)
+from graph_fabric import (LINKS, SWITCHES, apply_graph, delay_reconfiguration, read_pid,
+                          spawn_apply, start_graph)
 from harness import TIMEOUT_S, assert_delivery, format_settings, wait_until
 
 SHAPE = {"tors_per_pod": 1, "aggs_per_pod": 1, "hosts_per_rack": 1, "link_rate": "4Mbit"}
@@ -64,12 +64,12 @@ def test_hosts_wait_for_the_raised_hold_timeout(start_fabric):
 
 
 def test_fault_of_a_link_that_apply_has_yet_to_restore_is_skipped(make_fabric):
-    fabric, suvi = start_installed_graph(make_fabric())
+    fabric = start_graph(make_fabric())
     process = spawn_run(fabric, "2,heal,tor-0:agg-1\n")
     process.send_signal(signal.SIGSTOP)
     try:
         apply_graph(fabric, links=[link for link in LINKS if link != "tor-0:agg-1"])
-        pid_path = delay_successor(suvi)
+        pid_path = delay_reconfiguration(fabric)
         with spawn_apply(fabric, "--timeout=100s"):
             read_pid(pid_path)
             process.send_signal(signal.SIGCONT)

@@ -9,10 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from graph_fabric import (LINKS, SWITCHES, THREE_RACKS, apply_graph, delay_successor, read_pid,
-                          spawn_apply, start_graph, start_installed_graph, write_graph)
+from graph_fabric import (LINKS, SWITCHES, THREE_RACKS, apply_graph, delay_reconfiguration,
+                          read_pid, spawn_apply, start_graph, write_graph)
 from harness import LOOPBACK_ADDRESSES, SUVI, Fabric, assert_delivery, wait_until
-from installation import restore_switch_program
 from namespace_hosts import REQUIRES_ROOT
 from test_custody_file import create_mount_namespace, query_in_namespace
 
@@ -31,14 +30,13 @@ def has_device() -> bool:
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_unfinished_apply_of_a_tap_host_is_undone(make_fabric: MakeFabric, change: str,
                                                   signal_number: int) -> None:
-    fabric, suvi = start_installed_graph(make_fabric())
-    pid_path = delay_successor(suvi)
+    fabric = start_graph(make_fabric())
+    pid_path = delay_reconfiguration(fabric)
     with spawn_apply(fabric, taps=TAPS, **THIRD_HOST_GRAPHS[change]) as process:
         successor_pid = read_pid(pid_path)
         assert has_device()
         process.send_signal(signal_number)
         output = process.communicate()[0]
-    restore_switch_program(suvi)
     if signal_number == signal.SIGKILL:
         os.kill(successor_pid, signal.SIGKILL)
         apply_graph(fabric)

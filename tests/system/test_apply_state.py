@@ -2,24 +2,23 @@
 
 from collections.abc import Callable
 
-from graph_fabric import (LINKS, SWITCHES, apply_graph, delay_successor, read_pid, spawn_apply,
-                          start_installed_graph)
+from graph_fabric import (LINKS, RESTART_SETTINGS, SWITCHES, apply_graph, delay_reconfiguration,
+                          read_pid, spawn_apply, start_graph)
 from harness import Fabric, wait_until
-from installation import restore_switch_program
 
 MakeFabric = Callable[[], Fabric]
 
 
 def test_rollback_restores_drains_faults_and_counters(make_fabric: MakeFabric) -> None:
-    fabric, suvi = start_installed_graph(make_fabric())
+    fabric = start_graph(make_fabric())
     fabric.run("drain", "tor-1:agg-1")
     fabric.run("fault", "set-loss", "tor-1:agg-1", "1%")
     fabric.run("fault", "set-rate", "tor-1:agg-0", "5Mbit")
     fabric.run("fault", "set-delay", "tor-1:agg-0", "1ms")
     before = fabric.query("stats")["links"]
-    pid_path = delay_successor(suvi)
+    pid_path = delay_reconfiguration(fabric)
     links = [{"link": link, "rate": "20Mbit", "delay": "200us"} for link in LINKS[:-1]]
-    with spawn_apply(fabric, links=links, settings={"hold_timeout": "50s"}) as process:
+    with spawn_apply(fabric, links=links, settings=RESTART_SETTINGS) as process:
         read_pid(pid_path)
         process.terminate()
         assert "previous topology again" in process.communicate()[0]
@@ -29,7 +28,6 @@ def test_rollback_restores_drains_faults_and_counters(make_fabric: MakeFabric) -
         assert link["tx_bytes"] > previous["tx_bytes"]
 
     # After a finished removal, the link is a new one.
-    restore_switch_program(suvi)
     apply_graph(fabric, links=LINKS[:-1])
     apply_graph(fabric)
     assert not fabric.get_link("tor-1", "agg-1")["drained"]
@@ -37,8 +35,8 @@ def test_rollback_restores_drains_faults_and_counters(make_fabric: MakeFabric) -
 
 def test_commands_name_the_right_links_during_apply(make_fabric: MakeFabric) -> None:
     links = [{"link": link, "rate": f"1{link[-1]}Mbit"} for link in LINKS]
-    fabric, suvi = start_installed_graph(make_fabric(), links=links)
-    pid_path = delay_successor(suvi)
+    fabric = start_graph(make_fabric(), links=links)
+    pid_path = delay_reconfiguration(fabric)
     switches = {name: SWITCHES[name] for name in SWITCHES if name != "agg-0"}
     with spawn_apply(fabric, switches=switches, links=links[1::2]) as process:
         try:
@@ -57,10 +55,10 @@ def test_commands_name_the_right_links_during_apply(make_fabric: MakeFabric) -> 
 
 def test_both_owners_may_send_from_a_prefix_while_it_moves(make_fabric: MakeFabric) -> None:
     previous, moved = ([{"host": host, "prefixes": ["10.1.0.0/16"]}] for host in (1, 0))
-    fabric, suvi = start_installed_graph(make_fabric(), hosts=previous)
+    fabric = start_graph(make_fabric(), hosts=previous)
     hosts = [fabric.connect_host(0), fabric.connect_host(1)]
-    pid_path = delay_successor(suvi)
-    with spawn_apply(fabric, hosts=moved):
+    pid_path = delay_reconfiguration(fabric)
+    with spawn_apply(fabric, hosts=moved, settings=RESTART_SETTINGS):
         read_pid(pid_path)
         # Each ToR now takes the other's host for the owner.
         for sender, receiver in (hosts, hosts[::-1]):

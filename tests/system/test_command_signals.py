@@ -10,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from graph_fabric import (LINKS, SWITCHES, delay_successor, read_pid, spawn_apply, start_graph,
-                          start_installed_graph, write_graph)
+from graph_fabric import (LINKS, SWITCHES, delay_reconfiguration, read_pid, spawn_apply,
+                          start_graph, write_graph)
 from harness import LOOPBACK_ADDRESSES, SUVI, Fabric, assert_delivery, wait_until
 from test_failed_upgrade import REQUIRES_STRACE, MakeFabric
 
@@ -81,9 +81,9 @@ def test_suspended_apply_finishes_beside_another_path(make_fabric: MakeFabric,
 @pytest.mark.parametrize("is_last_path", [False, True])
 def test_handover_after_lease_expiry_needs_another_check(make_fabric: MakeFabric,
                                                          is_last_path: bool) -> None:
-    fabric, suvi = start_installed_graph(make_fabric())
+    fabric = start_graph(make_fabric())
     owner_pid = fabric.get_switch("agg-0")["pid"]
-    pid_path = delay_successor(suvi, "agg-0")
+    pid_path = delay_reconfiguration(fabric, "agg-0")
     with spawn_apply(fabric, links=[link for link in LINKS if link != "tor-0:agg-0"]) as process:
         try:
             successor_pid = read_pid(pid_path)
@@ -97,9 +97,6 @@ def test_handover_after_lease_expiry_needs_another_check(make_fabric: MakeFabric
                                        for pid in (owner_pid, successor_pid)))
             assert fabric.get_switch("agg-0")["pid"] == owner_pid
             process.send_signal(signal.SIGCONT)
-            if not is_last_path:
-                read_pid(pid_path)
-                pid_path.unlink()
             output = process.communicate()[0]
         finally:
             process.kill()

@@ -5,8 +5,8 @@ from typing import Any
 
 import pytest
 
-from graph_fabric import (THREE_RACKS, apply_graph, delay_successor, read_pid, spawn_apply,
-                          start_graph, start_graph_on_two_machines, start_installed_graph)
+from graph_fabric import (THREE_RACKS, apply_graph, delay_reconfiguration, read_pid, spawn_apply,
+                          start_graph, start_graph_on_two_machines)
 from harness import LOOPBACK_ADDRESSES, Fabric, assert_delivery, wait_until
 from test_last_path import cut_links, remove_link, wait_for_link_down
 
@@ -100,10 +100,9 @@ def test_link_that_a_rollback_may_remove_is_no_path(make_fabric: MakeFabric) -> 
                            | dict.fromkeys(["tor-0", "agg-1"], second.address)}
     previous_graph = remove_link(graph, "tor-2:agg-1")
     start_graph(first, "--machine", first.address, "--no-wait", **graph)
-    _, suvi = start_installed_graph(second, "--machine", second.address, "--no-wait",
-                                    **previous_graph)
+    start_graph(second, "--machine", second.address, "--no-wait", **previous_graph)
     wait_until(lambda: second.get_link("agg-1", "tor-1")["up"])
-    pid_path = delay_successor(suvi)
+    pid_path = delay_reconfiguration(second)
     with spawn_apply(second, settings={"hold_timeout": "50s"}, **graph) as process:
         read_pid(pid_path)
         wait_until_healthy(first)

@@ -36,16 +36,12 @@ def assert_previous_programs(fabric: Fabric) -> None:
 
 
 @REQUIRES_STRACE
-@pytest.mark.parametrize("command", ["restart", "apply"])
-def test_program_that_hangs_is_replaced_without_loss(make_fabric: MakeFabric, command: str) -> None:
+def test_program_that_hangs_is_replaced_without_loss(make_fabric: MakeFabric) -> None:
     fabric, suvi = start_installed_graph(make_fabric())
     fabric.connect_host(0).send_udp(fabric.query("status")["hosts"][1]["ip"], b"held")
     wait_until(lambda: fabric.get_totals()["accepted"] == 1)
     install_upgrade(suvi, "ppoll:error=EINTR")
-    if command == "restart":
-        result = fabric.run("restart", "tor-0", "--timeout=3s", expected_status=3)
-    else:
-        result = apply_graph(fabric, "--timeout=3s", expected_status=3, settings=CHANGED_SETTINGS)
+    result = fabric.run("restart", "tor-0", "--timeout=3s", expected_status=3)
     assert "runs its previous program again" in result.stderr
     assert_previous_programs(fabric)
     assert fabric.connect_host(1).receive_udp() == b"held"
@@ -61,13 +57,12 @@ def test_rack_is_not_left_cut_off_until_the_timeout(make_fabric: MakeFabric,
         "restart", "tor-0", "--timeout=600s", expected_status=3, timeout=30).stderr
 
 
-@REQUIRES_STRACE
-def test_rollback_restores_the_program_of_every_switch(make_fabric: MakeFabric) -> None:
+def test_apply_keeps_the_program_of_every_switch(make_fabric: MakeFabric) -> None:
     fabric, suvi = start_installed_graph(make_fabric())
     sender, receiver = fabric.connect_host(0), fabric.connect_host(1)
-    install_upgrade(suvi, "recvmmsg:error=EAGAIN")
-    assert "previous topology again" in apply_graph(fabric, "--timeout=3s", expected_status=3,
-                                                    settings=CHANGED_SETTINGS).stderr
+    install_switch_script(suvi, "exit 3")
+    for settings in (CHANGED_SETTINGS, {}):
+        assert apply_graph(fabric, settings=settings).stdout.count("reconfigured") == len(SWITCHES)
     assert_previous_programs(fabric)
     assert_delivery(sender, receiver)
 

@@ -4,10 +4,9 @@ import json
 from collections.abc import Callable
 from typing import Any
 
-from graph_fabric import (LINKS, apply_graph, delay_successor, read_pid, spawn_apply, start_graph,
-                          start_graph_on_two_machines, start_installed_graph, write_graph)
+from graph_fabric import (LINKS, apply_graph, delay_reconfiguration, read_pid, spawn_apply,
+                          start_graph, start_graph_on_two_machines, write_graph)
 from harness import Fabric, wait_until
-from installation import restore_switch_program
 
 MakeFabric = Callable[[], Fabric]
 
@@ -74,20 +73,20 @@ def test_stated_generation_must_be_new(make_fabric: MakeFabric) -> None:
 
 
 def test_unfinished_apply_uses_no_generation(make_fabric: MakeFabric) -> None:
-    fabric, suvi = start_installed_graph(make_fabric(), generation=1)
-    pid_path = delay_successor(suvi)
+    fabric = start_graph(make_fabric(), generation=1)
+    pid_path = delay_reconfiguration(fabric)
     with spawn_apply(fabric, generation=2, links=LINKS[1:]) as process:
         read_pid(pid_path)
         process.terminate()
         assert "previous topology again" in process.communicate()[0]
     assert (get_generation(fabric), list_warnings(fabric)) == (1, [])
     pid_path.unlink()
+    pid_path = delay_reconfiguration(fabric)
     with spawn_apply(fabric, generation=2, links=LINKS[1:]) as process:
         read_pid(pid_path)
         process.kill()
     wait_for_warning(fabric, "apply_unfinished")
     pid_path.unlink()
-    restore_switch_program(suvi)
     apply_graph(fabric, generation=1)
     assert (get_generation(fabric), list_warnings(fabric)) == (1, [])
 

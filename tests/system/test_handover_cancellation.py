@@ -6,18 +6,18 @@ import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
-from graph_fabric import delay_successor, read_pid, spawn_apply, start_installed_graph
+from graph_fabric import (RESTART_SETTINGS, delay_reconfiguration, delay_successor, read_pid,
+                          spawn_apply, start_graph, start_installed_graph)
 from harness import Fabric, assert_delivery, wait_until
 
 MakeFabric = Callable[[], Fabric]
 
 
 def test_paused_switch_keeps_its_configuration_after_a_rollback(make_fabric: MakeFabric) -> None:
-    fabric, suvi = start_installed_graph(make_fabric(),
-                                         hosts=[{"host": 1, "prefixes": ["10.1.0.0/16"]}])
+    fabric = start_graph(make_fabric(), hosts=[{"host": 1, "prefixes": ["10.1.0.0/16"]}])
     sender, receiver = fabric.connect_host(0), fabric.connect_host(1)
-    owner_pid, pid_path = fabric.get_switch("tor-0")["pid"], delay_successor(suvi)
-    with spawn_apply(fabric, "--timeout=3s") as process:
+    owner_pid, pid_path = fabric.get_switch("tor-0")["pid"], delay_reconfiguration(fabric)
+    with spawn_apply(fabric, "--timeout=3s", settings=RESTART_SETTINGS) as process:
         successor_pid = read_pid(pid_path)
         os.kill(owner_pid, signal.SIGSTOP)
         pid_path.unlink()

@@ -5,8 +5,8 @@ import select
 import signal
 from collections.abc import Callable
 
-from graph_fabric import (SWITCHES, THREE_RACKS, apply_graph, spawn_apply, start_graph,
-                          start_installed_graph, wait_for_line)
+from graph_fabric import (SWITCHES, THREE_RACKS, apply_graph, delay_reconfiguration, read_pid,
+                          spawn_apply, start_graph, start_installed_graph)
 from harness import Fabric, StreamClient, assert_delivery, wait_until
 from installation import install_switch_script
 
@@ -69,16 +69,13 @@ def test_rack_that_crashes_with_packets_during_its_removal_stays(make_fabric: Ma
 
 
 def test_host_that_connects_during_its_removal_stays(make_fabric: MakeFabric) -> None:
-    fabric, suvi = start_installed_graph(make_fabric(), switches=SWITCHES | {"tor-1": 2})
+    fabric = start_graph(make_fabric(), switches=SWITCHES | {"tor-1": 2})
     host = fabric.query("status")["hosts"][2]
-    install_switch_script(suvi, """
-while [ "$2 $3" = "tor-1 --take-over" ] && [ ! -e "$0.released" ]; do sleep 0.02; done
-exec "$0.real" "$@"
-""")
+    pid_path = delay_reconfiguration(fabric, "tor-1")
     with spawn_apply(fabric) as process:
-        wait_for_line(process, "reconfigured")
+        read_pid(pid_path)
         client = StreamClient(host)
-        suvi.with_name("suvi-switch.released").touch()
+        pid_path.unlink()
         assert "host port 1 of tor-1 has a client" in process.communicate()[0]
     assert process.returncode == 3
     assert_delivery(client, fabric.connect_host(0))

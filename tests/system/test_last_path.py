@@ -10,10 +10,9 @@ from typing import Any
 
 import pytest
 
-from graph_fabric import (LINKS, SWITCHES, THREE_RACKS, apply_graph, spawn_apply, start_graph,
-                          start_graph_on_two_machines, start_installed_graph)
+from graph_fabric import (LINKS, SWITCHES, THREE_RACKS, apply_graph, delay_reconfiguration,
+                          read_pid, spawn_apply, start_graph, start_graph_on_two_machines)
 from harness import LOOPBACK_ADDRESSES, SUVI, Fabric, assert_delivery, wait_until
-from installation import install_switch_script
 
 MakeFabric = Callable[[], Fabric]
 
@@ -194,16 +193,13 @@ def test_local_switch_that_missed_a_new_rack_is_no_path_to_it(make_fabric: MakeF
     remote.address, remote.base_port = LOOPBACK_ADDRESSES[1], local.base_port
     machines = {name: (local if "agg" in name else remote).address for name in [*SWITCHES, "tor-2"]}
     start_graph(remote, "--machine", remote.address, "--no-wait", machines=machines)
-    _, suvi = start_installed_graph(local, "--machine", local.address, machines=machines)
+    start_graph(local, "--machine", local.address, machines=machines)
     graph = {"switches": SWITCHES | {"tor-2": 1}, "links": [*LINKS, "tor-2:tor-1"],
              "machines": machines}
     apply_graph(remote, **graph)
-    install_switch_script(suvi, """
-[ "$2 $3" = "agg-0 --take-over" ] && touch "$0.reached" && exec sleep 60
-exec "$0.real" "$@"
-""")
+    pid_path = delay_reconfiguration(local, "agg-0")
     with spawn_apply(local, **graph) as process:
-        wait_until(suvi.with_name("suvi-switch.reached").exists)
+        read_pid(pid_path)
         process.kill()
     assert "tor-0 and tor-2" in local.run("drain", "agg-1", expected_status=3).stderr
 

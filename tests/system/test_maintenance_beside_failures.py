@@ -8,10 +8,9 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
-
-from graph_fabric import (LINKS, SWITCHES, THREE_RACKS, apply_graph, delay_successor, read_pid,
-                          spawn_apply, start_graph, start_installed_graph)
+from graph_fabric import (LINKS, RESTART_SETTINGS, SWITCHES, THREE_RACKS, apply_graph,
+                          delay_reconfiguration, delay_successor, read_pid, spawn_apply,
+                          start_graph, start_installed_graph)
 from harness import LOOPBACK_ADDRESSES, TIMEOUT_S, Fabric, assert_delivery, wait_until
 from installation import install_switch_script
 
@@ -125,8 +124,19 @@ def test_paused_tor_drains_no_link_to_another_machine(make_fabric: MakeFabric) -
     assert "not running" in local.run("drain", "tor-0:agg-1", expected_status=3).stderr
 
 
-@pytest.mark.parametrize("command", ["apply", "restart"])
-def test_upgrade_stops_when_a_replaced_switch_dies(make_fabric: MakeFabric, command: str) -> None:
+def test_apply_stops_when_a_replaced_switch_dies(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric())
+    pid_file = delay_reconfiguration(fabric, "agg-0")
+    with spawn_apply(fabric, settings=RESTART_SETTINGS) as process:
+        read_pid(pid_file)
+        os.kill(fabric.get_switch("agg-1")["pid"], signal.SIGKILL)
+        pid_file.unlink()
+        output = process.communicate()[0]
+    assert "agg-1 is not running" in output and "tor-0 re" not in output
+    assert fabric.get_switch("agg-1")["state"] == "running"
+
+
+def test_upgrade_stops_when_a_replaced_switch_dies(make_fabric: MakeFabric) -> None:
     fabric, suvi = start_installed_graph(make_fabric())
     # The new process of agg-1 dies when the command has gone on to agg-0.
     install_switch_script(suvi, """
@@ -134,9 +144,7 @@ def test_upgrade_stops_when_a_replaced_switch_dies(make_fabric: MakeFabric, comm
 [ "$2 $3" = "agg-0 --take-over" ] && kill -KILL "$(cat "$0.pid")"
 exec "$0.real" "$@"
 """)
-    result = (fabric.run("restart", "agg-1", "agg-0", "tor-0", expected_status=3)
-              if command == "restart"
-              else apply_graph(fabric, settings={"hold_timeout": "50s"}, expected_status=3))
+    result = fabric.run("restart", "agg-1", "agg-0", "tor-0", expected_status=3)
     assert "agg-1 is not running" in result.stderr and "tor-0 re" not in result.stdout
     assert fabric.get_switch("agg-1")["state"] == "running"
 
@@ -152,8 +160,8 @@ def test_hung_successor_keeps_no_crashed_tor_dead(make_fabric: MakeFabric) -> No
 
 
 def test_rollback_keeps_a_new_switch_that_is_the_last_path(make_fabric: MakeFabric) -> None:
-    fabric, suvi = start_installed_graph(make_fabric(), **THREE_RACKS)
-    pid_file = delay_successor(suvi)
+    fabric = start_graph(make_fabric(), **THREE_RACKS)
+    pid_file = delay_reconfiguration(fabric)
     links = [*THREE_RACKS["links"], *(f"tor-{rack}:agg-2" for rack in range(3))]
     with spawn_apply(fabric, switches=THREE_RACKS["switches"] | {"agg-2": 0},
                      links=links) as process:

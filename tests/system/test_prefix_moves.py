@@ -6,8 +6,8 @@ from typing import Any
 
 import pytest
 
-from graph_fabric import (THREE_RACKS, apply_graph, delay_successor, read_pid, spawn_apply,
-                          start_graph, start_graph_on_two_machines, start_installed_graph)
+from graph_fabric import (RESTART_SETTINGS, THREE_RACKS, apply_graph, delay_reconfiguration,
+                          read_pid, spawn_apply, start_graph, start_graph_on_two_machines)
 from harness import Fabric, wait_until
 
 PREFIX_ADDRESS = "10.1.0.1"
@@ -76,11 +76,11 @@ def test_stored_input_of_a_dead_tor_outlasts_the_move_of_its_prefix(
 
 def test_stored_input_of_a_dead_tor_outlasts_a_rollback(make_fabric: Callable[[], Fabric]) -> None:
     settings = {"ingress_buffer": "16", "hold_buffer": "16"}
-    fabric, suvi = start_installed_graph(make_fabric(), settings=settings, hosts=PREVIOUS_HOSTS)
+    fabric = start_graph(make_fabric(), settings=settings, hosts=PREVIOUS_HOSTS)
     sender, receiver_ip = fabric.connect_host(1), fabric.query("status")["hosts"][0]["ip"]
     sender.ip = PREFIX_ADDRESS
-    pid_path = delay_successor(suvi)
-    with spawn_apply(fabric, settings=settings, hosts=MOVED_HOSTS) as process:
+    pid_path = delay_reconfiguration(fabric)
+    with spawn_apply(fabric, settings=settings | RESTART_SETTINGS, hosts=MOVED_HOSTS) as process:
         # tor-1 has the new file.
         read_pid(pid_path)
         frame = sender.build_udp_frame(receiver_ip, b"packet")

@@ -4,9 +4,7 @@ import os
 import subprocess
 from collections.abc import Callable
 
-import pytest
-
-from graph_fabric import apply_graph, write_graph
+from graph_fabric import write_graph
 from harness import Fabric
 from installation import install_programs, install_switch_script
 
@@ -21,9 +19,8 @@ exec "${0%/*}/new/suvi-switch" "$@"
 """
 
 
-@pytest.mark.parametrize("command", ["apply", "restart"])
 def test_upgrade_stops_when_a_supervisor_restarts_a_replaced_switch(
-        make_fabric: Callable[[], Fabric], command: str) -> None:
+        make_fabric: Callable[[], Fabric]) -> None:
     fabric = make_fabric()
     write_graph(fabric)
     suvi = install_programs(fabric.directory)
@@ -33,9 +30,7 @@ def test_upgrade_stops_when_a_supervisor_restarts_a_replaced_switch(
         try:
             supervisor.stdout.readline()
             install_switch_script(suvi, SCRIPT)
-            result = (fabric.run("restart", "agg-1", "agg-0", "tor-0", expected_status=3)
-                      if command == "restart"
-                      else apply_graph(fabric, settings={"hold_timeout": "50s"}, expected_status=3))
+            result = fabric.run("restart", "agg-1", "agg-0", "tor-0", expected_status=3)
             assert "agg-1 died" in result.stderr and "tor-0 re" not in result.stdout
             program = os.readlink(f"/proc/{fabric.get_switch('agg-1')['pid']}/exe")
             assert not program.endswith("/new/suvi-switch")

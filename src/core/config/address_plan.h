@@ -43,7 +43,8 @@ struct AddressPlan {
     return first_hosts[rack + 1] - first_hosts[rack];
   }
   [[nodiscard]] HostIndex GetHostIndex(HostLocation host) const {
-    return first_hosts[host.rack] + host.port;
+    const HostIndex position = first_hosts[host.rack] + host.port;
+    return host_indexes.empty() ? position : host_indexes[position];
   }
   [[nodiscard]] Ipv4Address GetGatewayAddress(RackId rack) const {
     return network + (Ipv4Address{rack} << (32 - rack_prefix_length)) + 1;
@@ -84,8 +85,11 @@ struct AddressPlan {
 
   Ipv4Address network = 0;
   int rack_prefix_length = 24;
-  // Index of each rack's first host, followed by the number of hosts.
+  // The number of hosts before each rack, followed by the number of all.
   std::vector<HostIndex> first_hosts = {0};
+  // The index of each host, by rack and port. It is empty if they ascend in that order, as they do
+  // until a rack before the last gains a host.
+  std::vector<HostIndex> host_indexes;
   // By descending length, then by address.
   std::vector<HostPrefix> prefixes;
   // Further addresses from which hosts may send, wherever those are routed. They match as prefixes

@@ -12,9 +12,15 @@ void CopyLiveFields(const SwitchConfig& next, SwitchConfig& running) {
     if (running.IsRemote(port) && next.IsRemote(port))
       link.neighbor_endpoint = next.ports[port].neighbor_endpoint;
   }
+  running.addresses.prefixes = next.addresses.prefixes;
+  running.addresses.sources = next.addresses.sources;
+  // Only a ToR has tables by host.
+  if (!running.is_tor() && running.addresses.rack_count() == next.addresses.rack_count())
+    running.addresses.first_hosts = next.addresses.first_hosts;
   running.classes = next.classes;
   running.rack_machines = next.rack_machines;
   running.moves = next.moves;
+  running.max_run_packet_count = next.max_run_packet_count;
   running.round_trip = next.round_trip;
   running.probe_round_trip = next.probe_round_trip;
 }

@@ -72,7 +72,8 @@ bool LinkConnection::HandleHello(const Hello& hello) {
         context_.counters.placement.Set(refusal->placement);
     }
     ReportMismatch(refusal->mismatch);
-    session_.HandleRefusedHello();
+    // So that the neighbor can name the cause too.
+    session_.RequestHello();
     return false;
   }
   const bool is_of_session = session_.HandleHello(hello.nonces);

@@ -30,6 +30,7 @@ class LinkConnection {
   // session by the next in one call.
   [[nodiscard]] uint32_t session_id() const { return session_id_; }
   void EndSession();
+  void RequestHello() { session_.RequestHello(); }
   [[nodiscard]] uint32_t DeriveSessionTag() const { return session_.DeriveTag(); }
   // The neighbor's last hello had other terms, or the path takes no datagram of the minimum size.
   [[nodiscard]] bool IsSessionImpossible() const {

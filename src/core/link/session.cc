@@ -63,7 +63,7 @@ std::optional<HelloNonces> Session::PollHello(bool is_period_start) {
     ++period_count_;
     const bool is_retry_period =
         period_count_ <= kInitialHelloPeriods || period_count_ % kHelloBackoffPeriods == 0;
-    if (std::exchange(is_refusal_due_, false) || (is_retry_period && !is_confirmed_)) {
+    if (std::exchange(is_hello_requested_, false) || (is_retry_period && !is_confirmed_)) {
       is_hello_due_ = true;
     }
   }

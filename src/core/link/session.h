@@ -39,8 +39,8 @@ class Session {
 
   // Returns true if the hello is part of the handshake of the current session.
   bool HandleHello(const HelloNonces& hello);
-  // The neighbor's hello was refused. It gets one in return, so that it can name the cause too.
-  void HandleRefusedHello() { is_refusal_due_ = id_ != 0; }
+  // Sends one in the next period, even within a session.
+  void RequestHello() { is_hello_requested_ = id_ != 0; }
   // A datagram of this session has arrived, so the neighbor needs no more hellos.
   void HandleSessionDatagram() {
     is_confirmed_ = true;
@@ -64,7 +64,7 @@ class Session {
   bool is_confirmed_ = false;
   bool has_foreign_hello_ = false;
   bool is_hello_due_ = true;
-  bool is_refusal_due_ = false;
+  bool is_hello_requested_ = false;
   int period_hello_count_ = 0;
   // Since the session started or ended.
   uint32_t period_count_ = 0;

@@ -41,6 +41,7 @@ class SwitchCore : private LinkListener {
   // Returns the next deadline.
   TimePoint FinishBatch();
   // Between batches; see EmulatedSwitch::Reconfigure.
+  [[nodiscard]] bool CanReconfigure(const SwitchConfig& config) const;
   void Reconfigure(const SwitchConfig& config);
 
   // Only for a ToR.

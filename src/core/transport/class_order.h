@@ -41,6 +41,10 @@ class ClassOrder {
     has_changed_ |= !packets.empty();
     return packets;
   }
+  template <typename Visitor>
+  void ForEachWaitingPacket(Visitor visit) const {
+    waiting_.ForEach(visit);
+  }
 
  private:
   // A set of packets. None is empty.

@@ -265,7 +265,9 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* s
   packet->flow_hash = header.flow_hash;
   packet->is_fragment = header.is_fragment;
   packet->packet_count = header.packet_count;
-  if (packet->ip_size > 0) packet->sender = FindSender(context_.config.addresses, data.ip_packet);
+  if (packet->ip_size > 0)
+    packet->sender = FindSender(former_addresses_ ? *former_addresses_ : context_.config.addresses,
+                                data.ip_packet);
   packet->source_rack = active.key.source_rack;
   packet->traffic_class = active.key.traffic_class;
   packet->owner = header.ingress_incarnation;
@@ -487,6 +489,7 @@ void Egress::SendAck(RackId destination, const Ack& ack) {
 }
 
 void Egress::EndPeriod() {
+  if (former_addresses_ && CountPackets() == 0) former_addresses_.reset();
   std::erase_if(replaced_cumulatives_, [&](const auto& entry) {
     return ports_[std::get<0>(entry.first)].packet_count == 0;
   });

@@ -39,6 +39,10 @@ class Egress {
   [[nodiscard]] bool owes_acks() const { return ack_deadline_ != kNever; }
   // Discards the held copies of channels whose ingress ToR has fallen silent.
   void EndPeriod();
+  // Call it before the prefixes change.
+  void KeepSenders() {
+    if (!former_addresses_) former_addresses_ = context_.config.addresses;
+  }
 
   void SetHostConnected(HostPortIndex port, bool is_connected) {
     ports_[port].is_connected = is_connected;
@@ -202,6 +206,8 @@ class Egress {
 
   SwitchContext& context_;
   RecordRouter& router_;
+  // A flow must keep its sender while it has a packet here, or a later one could pass that.
+  std::optional<AddressPlan> former_addresses_;
   DeliveryLog log_;
   // The log has space for this many packets more than the ports hold.
   size_t spare_log_count_ = 0;

@@ -61,6 +61,10 @@ class Ingress {
 
   // Takes the recovered packets, before any other call. If `is_expired`, it gives them up.
   void Restore(bool is_expired);
+  // Between batches, after the prefixes have changed: does for the packets what Restore would. No
+  // recall may be open.
+  void FollowPrefixes();
+  [[nodiscard]] bool has_open_recall() const { return !recalling_channels_.empty(); }
 
   [[nodiscard]] Duration GetRoundTrip(RackId rack) const {
     return paths_[rack].GetLatestDelay().round_trip();
@@ -125,6 +129,8 @@ class Ingress {
   [[nodiscard]] HostLocation FindRecallDestination(const Packet& packet) const;
   void BeginRecalls(const std::set<HostLocation>& pinned_destinations);
   void HandleRecallReport(IngressChannel& channel, const Ack& ack);
+  // Leaves them charged only to their ports.
+  std::vector<Packet*> TakeUnsentPackets(HostLocation host);
   // Puts recalled packets in front of all that `host` has not been sent.
   void PrependPackets(HostLocation host, std::span<Packet* const> packets);
   void SetAwaitsRecall(HostLocation host, bool awaits_recall);

@@ -136,6 +136,10 @@ class IngressChannel {
   std::vector<Packet*> TakeSealedPackets(const Ack& ack);
   // These two remove packets that have not been sent, and leave them charged only to their ports.
   PacketQueue TakeQueuedPackets();
+  template <typename Visitor>
+  void ForEachQueuedPacket(Visitor visit) const {
+    queue_.ForEach(visit);
+  }
   void DetachWaitingPacket(Packet& packet);
 
   // See ingress_classes.cc. The order is null unless the channel has had a sibling.

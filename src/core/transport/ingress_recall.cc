@@ -79,7 +79,7 @@ void IngressChannel::DetachWaitingPacket(Packet& packet) {
   ledger_.DetachAccount(accounts_[packet.source_port], packet);
 }
 
-void Ingress::PrependPackets(HostLocation host, std::span<Packet* const> packets) {
+std::vector<Packet*> Ingress::TakeUnsentPackets(HostLocation host) {
   std::vector<Packet*> later_packets;
   const auto append = [&](Packet* packet) { later_packets.push_back(packet); };
   ForEachChannelTo(host,
@@ -91,6 +91,11 @@ void Ingress::PrependPackets(HostLocation host, std::span<Packet* const> packets
     });
     waiting.Drain(append);
   }
+  return later_packets;
+}
+
+void Ingress::PrependPackets(HostLocation host, std::span<Packet* const> packets) {
+  const std::vector<Packet*> later_packets = TakeUnsentPackets(host);
   // The channels interleave, so a packet that kept its queue_time could make those times descend.
   for (Packet* packet : packets) ChooseChannel(*packet).Enqueue(packet);
   for (Packet* packet : later_packets) ChooseChannel(*packet).Enqueue(packet);

@@ -66,8 +66,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SwitchMove, label, placement)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPortConfig, rate, is_tap)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLocation, rack, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPrefix, address, length, host)
-SUVI_DEFINE_JSON_WITH_OPTIONAL(AddressPlan, (prefixes, sources), network, rack_prefix_length,
-                               first_hosts)
+SUVI_DEFINE_JSON_WITH_OPTIONAL(AddressPlan, (prefixes, sources, host_indexes), network,
+                               rack_prefix_length, first_hosts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValueRange<Ipv4Address>, first, last)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValueRange<uint16_t>, first, last)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassRule, traffic_class, protocol, addresses, ports)

@@ -47,12 +47,11 @@ SimulatedFabric::SimulatedFabric(Topology topology, MachineModel model, uint64_t
   for (const TopologyLink& link : topology_.links) {
     min_link_delay_ = std::min(min_link_delay_, link.delay);
   }
+  for (HostIndex host = 0; host < topology_.addresses.host_count(); ++host)
+    host_locations_.push_back(GetHostLocation(topology_, host));
   Random random(seed);
   const FabricKey key{static_cast<uint8_t>(model_.has_fabric_key)};
   for (SwitchConfig& config : MakeSwitchConfigs(topology_, key)) {
-    for (size_t port = 0; port < config.host_ports.size(); ++port) {
-      host_locations_.push_back({config.id, static_cast<HostPortIndex>(port)});
-    }
     config.is_driver_ideal = model_.is_ideal;
     // Without batches, each of the start's floods would cause a path search at every switch.
     switches_.emplace_back(std::move(config), model_, random()).SetProbesDeferred(model_.is_ideal);
@@ -80,7 +79,7 @@ void SimulatedFabric::AttachHosts(HostDriver& hosts) {
 
 void SimulatedFabric::WakeHost(HostIndex host) {
   if (!model_.is_ideal) return host_queue_.Schedule(host, now_);
-  host_wake_times_[host] = now_;
+  GetHostWakeTimes(host_locations_[host].rack)[host_locations_[host].port] = now_;
   switch_queue_.Schedule(host_locations_[host].rack, now_);
 }
 
@@ -275,7 +274,9 @@ void SimulatedFabric::RunHosts() {
   while (host_queue_.GetNextTime() <= now_) due_hosts_.push_back({host_queue_.PopActor()});
   if (hosts_ == nullptr || due_hosts_.empty()) return;
   std::sort(due_hosts_.begin(), due_hosts_.end(),
-            [](const DueHost& left, const DueHost& right) { return left.index < right.index; });
+            [this](const DueHost& left, const DueHost& right) {
+              return host_locations_[left.index] < host_locations_[right.index];
+            });
   const auto get_rack = [this](size_t index) {
     return host_locations_[due_hosts_[index].index].rack;
   };

@@ -132,7 +132,7 @@ class SimulatedFabric : private VirtualCores::Client {
   WakeQueue host_queue_;
   std::optional<VirtualCores> cores_;
   // In the network model these replace host_queue_, and switch_queue_ includes them.
-  std::vector<TimePoint> host_wake_times_;  // By HostIndex.
+  std::vector<TimePoint> host_wake_times_;  // By rack and port.
   // The shortest that any link has had.
   Duration min_link_delay_ = Duration::max();
   TimePoint now_;
@@ -141,7 +141,7 @@ class SimulatedFabric : private VirtualCores::Client {
   std::function<void(SwitchId, const Reception&)> reception_observer_;
   ThreadPool thread_pool_;
 
-  // The current round. Hosts ascend, and rack_starts_ indexes the first of each rack.
+  // The current round. Hosts are ordered by rack, and rack_starts_ indexes the first of each rack.
   std::vector<DueSwitch> due_switches_;
   std::vector<DatagramTrain> arrivals_;
   std::vector<DueHost> due_hosts_;

@@ -49,21 +49,21 @@ void SimulatedFabric::RunIdealRound(TimePoint end_time) {
 void SimulatedFabric::RunIdealEvents(SwitchId id, TimePoint time, TimePoint round_end) {
   SimulatedSwitch& process = switches_[id];
   const std::span<TimePoint> host_times = GetHostWakeTimes(id);
-  const HostIndex first_host = host_times.empty() ? 0 : host_times.data() - host_wake_times_.data();
   for (; time < round_end; time = GetIdealWakeTime(id, time)) {
     // Hosts go first, so that the batch of the same instant reads their frames.
     for (size_t port = 0; port < host_times.size(); ++port) {
       if (host_times[port] > time) continue;
       host_times[port] = kNever;
       if (hosts_ == nullptr) continue;
-      const TimePoint deadline = hosts_->RunHost(first_host + port, time);
+      const TimePoint deadline = hosts_->RunHost(
+          topology_.addresses.GetHostIndex({id, static_cast<HostPortIndex>(port)}), time);
       host_times[port] = std::min(host_times[port], std::max(deadline, time + Duration(1)));
       process.NoticeHostActivity(port, time);
     }
     if (process.GetWakeTime(time) > time) continue;
     process.RunBatch(time);
     BatchEffects& effects = process.effects();
-    for (const HostIndex host : effects.woken_hosts) host_wake_times_[host] = time;
+    for (const HostIndex host : effects.woken_hosts) host_times[host_locations_[host].port] = time;
     effects.woken_hosts.clear();
     effects.receptions.clear();
   }

@@ -416,7 +416,8 @@ void SimulatedSwitch::UpdateOutputConnection(HostPortIndex port) {
   host_port.output = std::move(connection);
 }
 
-ClassSet SimulatedSwitch::GetReadyClasses(HostPortIndex port, const SimulatedConnection& connection) const {
+ClassSet SimulatedSwitch::GetReadyClasses(HostPortIndex port,
+                                          const SimulatedConnection& connection) const {
   const ClassSet waiting = connection.GetWaitingClasses();
   if (waiting == 0) return 0;
   if (connection.separate_classes != 0) return waiting & core_->GetReadableClasses(port);
@@ -436,7 +437,8 @@ void SimulatedSwitch::ReadHostPort(HostPortIndex port) {
       core_->HandleFrame(port, frame, now_ + clock_offset_,
                          /*is_stale=*/&connection != host_port.output.get());
       host_port.handled_frame_index.reset();
-      host_port.scheduler.Charge(host_port.handled_class, frame.size(), ready, config_.classes.minimum_shares);
+      host_port.scheduler.Charge(host_port.handled_class, frame.size(), ready,
+                                 config_.classes.minimum_shares);
       ++work_.host_frames;
       work_.bytes += frame.size();
       pipe.ReadFrame();
@@ -455,7 +457,8 @@ bool SimulatedSwitch::IsHostPortReady(HostPortIndex port) const {
   if (host_port.CanResumeWrite()) return true;
   if (host_port.connections.empty()) return false;
   const SimulatedConnection& connection = *host_port.connections.front();
-  return connection.GetWaitingClasses() != 0 ? GetReadyClasses(port, connection) != 0 : connection.is_closed;
+  return connection.GetWaitingClasses() != 0 ? GetReadyClasses(port, connection) != 0
+                                             : connection.is_closed;
 }
 
 void SimulatedSwitch::WakeHost(HostPortIndex port) {

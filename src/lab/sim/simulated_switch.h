@@ -152,7 +152,8 @@ class SimulatedSwitch : private SwitchOutput {
   void ReadDatagrams();
   void UpdateOutputConnection(HostPortIndex port);
   // Returns the classes of `connection` whose next frames the core takes now.
-  [[nodiscard]] ClassSet GetReadyClasses(HostPortIndex port, const SimulatedConnection& connection) const;
+  [[nodiscard]] ClassSet GetReadyClasses(HostPortIndex port,
+                                         const SimulatedConnection& connection) const;
   void ReadHostPort(HostPortIndex port);
   [[nodiscard]] bool IsHostPortReady(HostPortIndex port) const;
   void WakeHost(HostPortIndex port);

@@ -106,10 +106,12 @@ FrameCodec::FrameCodec(const Topology& topology, const FlowTable& flows, uint64_
   const auto highest_flow = std::ranges::min_element(
       flows.flows(), {}, [&](const Flow& flow) { return classes_.dscp_classes[flow.dscp]; });
   if (flows.size() > 0) signal_dscp_ = highest_flow->dscp;
+  hosts_.resize(addresses_.host_count());
   for (size_t rack = 0; rack < addresses_.rack_count(); ++rack) {
     for (size_t port = 0; port < addresses_.GetHostCount(rack); ++port) {
       const HostLocation location{static_cast<RackId>(rack), static_cast<HostPortIndex>(port)};
-      hosts_.push_back({addresses_.GetHostAddress(location), location.rack});
+      hosts_[addresses_.GetHostIndex(location)] = {addresses_.GetHostAddress(location),
+                                                   location.rack};
     }
   }
 }

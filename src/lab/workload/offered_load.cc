@@ -96,7 +96,8 @@ using ArrivalCurves = std::map<RackId, ArrivalCurve>;
 
 // Adds what a host link sends of the `curves` of one class, and subtracts it from `capacities`, the
 // bytes that the higher classes leave in each bin.
-void AddDepartures(ArrivalCurves& curves, std::vector<double>& capacities, DestinationLoads& loads) {
+void AddDepartures(ArrivalCurves& curves, std::vector<double>& capacities,
+                   DestinationLoads& loads) {
   struct Queue {
     ArrivalCurve& curve;
     std::vector<uint64_t>& departures;
@@ -144,17 +145,16 @@ void ComputeOfferedLoad(const Topology& topology, const FlowTable& flows, HostRe
       host_flows[flows[flow].source].push_back(flow);
     }
   }
-  const auto& first_hosts = topology.addresses.first_hosts;
   std::vector<std::vector<PairLoad>> pair_loads(topology.addresses.rack_count());
   RunInParallel(flows.size(), pair_loads.size(), [&](size_t rack) {
     const size_t bin_count = records.rack_load[rack].size();
     DestinationLoads loads;
-    for (HostIndex host = first_hosts[rack]; host < first_hosts[rack + 1]; ++host) {
+    for (const HostIndex host : ListRackHosts(topology.addresses, rack)) {
       if (host_flows[host].empty()) continue;
       const Rate link_rate = GetHostLinkRate(topology, host);
       PerClass<ArrivalCurves> class_curves;
       for (const FlowIndex flow : host_flows[host]) {
- ArrivalCurves& curves = class_curves[records.senders[flow].traffic_class];
+        ArrivalCurves& curves = class_curves[records.senders[flow].traffic_class];
         const auto curve =
             curves.try_emplace(racks[flows[flow].destination], bin_count, records.bin_width).first;
         AddFlow(flows[flow], records.senders[flow].scheduled_start, link_rate, records,

@@ -13,11 +13,13 @@ constexpr int kProbePeriodsPerBin = 10;
 HostPlacement PlaceHosts(const AddressPlan& addresses, const FlowTable& flows,
                          const TrafficOptions& options) {
   HostPlacement placement{.local_machine = options.local_machine};
+  placement.host_machines.resize(addresses.host_count());
   uint32_t last_machine = options.local_machine;
   for (size_t rack = 0; rack < addresses.rack_count(); ++rack) {
     const uint32_t machine =
         options.rack_machines.empty() ? options.local_machine : options.rack_machines[rack];
-    placement.host_machines.resize(addresses.first_hosts[rack + 1], machine);
+    for (const HostIndex host : ListRackHosts(addresses, rack))
+      placement.host_machines[host] = machine;
     last_machine = std::max(last_machine, machine);
   }
   std::vector<bool> is_active(addresses.host_count());
@@ -134,7 +136,8 @@ TrafficSession::TrafficSession(const Topology& topology, const FlowTable& flows,
     context_->records.senders[flow].traffic_class = traffic_class;
     if (flows.GetDependencies(flow).empty()) context_->independent_flows[source].push_back(flow);
   }
-  if (std::popcount(classes) > 1) context_->separate_classes = classes & ~GetClassBit(kDefaultClass);
+  if (std::popcount(classes) > 1)
+    context_->separate_classes = classes & ~GetClassBit(kDefaultClass);
   for (HostIndex host = 0; host < hosts_.size(); ++host) {
     if (placement.IsLocal(host)) hosts_[host] = std::make_unique<TrafficHost>(*context_, host);
   }

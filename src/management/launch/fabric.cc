@@ -136,9 +136,8 @@ Fabric Fabric::Create(const fs::path& directory, const Topology& topology, const
                       std::span<const SwitchConfig> local_configs,
                       const std::vector<std::vector<int>>& cpus) {
   const TopologyRevision revision{topology.generation, ComputeTopologyDigest(topology)};
-  RunOnThreads(CountStartThreads(local_configs.size()), local_configs.size(), [&](size_t index) {
-    CreateSwitchFiles(directory, local_configs[index], revision);
-  });
+  RunOnThreads(CountStartThreads(local_configs.size()), local_configs.size(),
+               [&](size_t index) { CreateSwitchFiles(directory, local_configs[index], revision); });
   CreateActionLog(directory);
   WriteManifest(directory, topology, local_configs, cpus, file);
   return ReadManifest(directory);
@@ -269,6 +268,7 @@ std::vector<HostIndex> Fabric::ListLocalHosts() const {
       hosts.push_back(topology_.addresses.GetHostIndex({id, static_cast<HostPortIndex>(port)}));
     }
   }
+  std::ranges::sort(hosts);
   return hosts;
 }
 

@@ -225,10 +225,10 @@ void EraseRemovedRacks(const Fabric& fabric, const std::vector<SwitchId>& ids,
     };
     // A machine reconfigures its switches only after it has stopped the removed ToRs.
     const auto machine = host_counts.find(topology.switches[rack].endpoint.address);
-    const size_t first_removed_host =
-        std::max<size_t>(kept_host_count, topology.addresses.first_hosts[rack]);
-    const bool loses_hosts = topology.addresses.first_hosts[rack + 1] > kept_host_count;
-    if (loses_hosts && machine != host_counts.end() && machine->second <= first_removed_host)
+    std::vector<HostIndex> removed_hosts = ListRackHosts(topology.addresses, rack);
+    std::erase_if(removed_hosts, [&](HostIndex host) { return host < kept_host_count; });
+    if (!removed_hosts.empty() && machine != host_counts.end() &&
+        machine->second <= std::ranges::min(removed_hosts))
       return true;
     return !is_joined(CarriesData) && !is_joined(IsInTopology);
   });

@@ -130,13 +130,14 @@ void RequireUnpaused(const std::filesystem::path& directory, const std::string& 
 }
 
 void PrepareHandovers(Transaction& transaction, std::span<const SwitchId> ids,
-                      size_t descriptor_count) {
+                      size_t descriptor_count, bool uses_installed_program) {
   const Fabric& fabric = transaction.fabric();
   const DirectoryLock lock = LockForLauncherRequest(transaction);
   Launcher(fabric.directory()).RequireReady(descriptor_count);
   lock.Release();
-  CheckSwitchProgram(fabric.directory(), fabric.topology().switches[ids.front()].name,
-                     MakeWaitFunction(transaction));
+  if (uses_installed_program)
+    CheckSwitchProgram(fabric.directory(), fabric.topology().switches[ids.front()].name,
+                       MakeWaitFunction(transaction));
   WaitForHandovers(transaction, ids);
 }
 

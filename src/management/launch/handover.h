@@ -10,11 +10,11 @@ inline constexpr std::string_view kHandoverAction = "handover";
 // Throws OperationError if the switch is paused.
 void RequireUnpaused(const std::filesystem::path& directory, const std::string& switch_name);
 
-// Throws OperationError unless the launcher and the installed program can start the first of the
-// local switches `ids` with `descriptor_count` descriptors. Also calls WaitForHandovers, for those
-// that an earlier command left.
+// Throws OperationError unless the launcher and, if it is used, the installed program can start the
+// first of the local switches `ids` with `descriptor_count` descriptors. Also calls
+// WaitForHandovers, for those that an earlier command left.
 void PrepareHandovers(Transaction& transaction, std::span<const SwitchId> ids,
-                      size_t descriptor_count);
+                      size_t descriptor_count, bool uses_installed_program = true);
 
 // Returns once none of `ids` has a successor. One that does not start in time is cancelled. Throws
 // OperationError if its owner has already committed.

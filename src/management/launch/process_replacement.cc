@@ -129,15 +129,17 @@ void ProcessReplacement::ConfigureDeadSwitch(const SwitchConfig& config) const {
   state_.Reconfigure(config);
 }
 
-void ProcessReplacement::StartProcess(SwitchProgram program, const SwitchConfig* config) {
-  if (program == SwitchProgram::kInstalled) {
-    FileDescriptor previous_program = process_.OpenProgram();
-    if (previous_pid_ == 0 && !previous_program.is_open()) {
-      previous_program = process_.OpenLastProgram();
-      has_last_program_ = previous_program.is_open();
-    }
-    transaction_.previous_programs().Record(name_, std::move(previous_program));
+void ProcessReplacement::RetainProgram() {
+  FileDescriptor previous_program = process_.OpenProgram();
+  if (previous_pid_ == 0 && !previous_program.is_open()) {
+    previous_program = process_.OpenLastProgram();
+    has_last_program_ = previous_program.is_open();
   }
+  transaction_.previous_programs().Record(name_, std::move(previous_program));
+}
+
+void ProcessReplacement::StartProcess(SwitchProgram program, const SwitchConfig* config) {
+  if (program == SwitchProgram::kInstalled) RetainProgram();
   if (!process_.IsAlive()) {
     if (config != nullptr) ConfigureDeadSwitch(*config);
     return StartDeadSwitch(transaction_, id_, program);

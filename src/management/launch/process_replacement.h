@@ -25,6 +25,8 @@ class ProcessReplacement {
 
   // Changes the configuration of the dead switch, and starts nothing.
   void ConfigureDeadSwitch(const SwitchConfig& config) const;
+  // Makes the program that the switch runs its SwitchProgram::kPrevious.
+  void RetainProgram();
   // Returns when `program` has opened its sockets, after a handover unless the switch is dead. A
   // null `config` keeps the configuration.
   void StartProcess(SwitchProgram program, const SwitchConfig* config = nullptr);

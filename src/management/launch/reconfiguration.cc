@@ -39,11 +39,16 @@ Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
                     FormatIpv4Address(address)));
   }
   for (const SwitchConfig& config : rollout_.configs()) {
-    if (rollout_.IsOutdated(config)) RequireUnpaused(fabric_.directory(), config.name);
+    if (!rollout_.IsOutdated(config)) continue;
+    RequireUnpaused(fabric_.directory(), config.name);
+    ++outdated_switch_count_;
   }
   PrepareHandovers(
       transaction, fabric_.local_switches(),
-      CountRequiredDescriptors(change_.target, SelectLocalSwitches(change_.target, address)));
+      CountRequiredDescriptors(change_.target, SelectLocalSwitches(change_.target, address)),
+      std::ranges::any_of(rollout_.configs(), [&](const SwitchConfig& config) {
+        return !fabric_.FindLocalSwitch(config.label);
+      }));
   RequireFreeEndpoints();
   RequireUnusedHosts();
   WaitForUnusedRemoteRacks();
@@ -51,9 +56,10 @@ Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
   if (!is_forced) RequirePathsDuringMoves(transaction, fabric_, change_.target);
 }
 
-size_t Reconfiguration::CountOutdatedSwitches() const {
-  return std::ranges::count_if(
-      rollout_.configs(), [&](const SwitchConfig& config) { return rollout_.IsOutdated(config); });
+size_t Reconfiguration::CountNewProcesses() const {
+  return std::ranges::count_if(rollout_.configs(), [&](const SwitchConfig& config) {
+    return rollout_.NeedsNewProcess(config);
+  });
 }
 
 void Reconfiguration::RequireFreeEndpoints() const {
@@ -92,7 +98,7 @@ void Reconfiguration::WaitForUnusedRemoteRacks() const {
   // The ToRs have the lowest ids, and no other switch routes by hosts.
   const bool keeps_tor = fabric_.local_switches().front() < next.rack_count();
   std::vector<RackId> racks;
-  for (size_t rack = next.rack_count() - 1; rack < rack_count; ++rack) {
+  for (size_t rack = 0; rack < rack_count; ++rack) {
     const bool loses_hosts =
         rack >= next.rack_count() ||
         (keeps_tor && next.GetHostCount(rack) < fabric_.topology().addresses.GetHostCount(rack));

@@ -16,7 +16,9 @@ class Reconfiguration {
   // What the machine has after Apply.
   [[nodiscard]] uint32_t generation() const { return rollout_.revision().generation; }
   // The local switches that run another configuration than the target's.
-  [[nodiscard]] size_t CountOutdatedSwitches() const;
+  [[nodiscard]] size_t outdated_switch_count() const { return outdated_switch_count_; }
+  // Those of them that cannot take it in their running process.
+  [[nodiscard]] size_t CountNewProcesses() const;
 
   // If it throws, the fabric has its previous topology, unless the message says otherwise.
   void Apply(const Rollout::ProgressHandler& on_progress);
@@ -38,6 +40,7 @@ class Reconfiguration {
   TopologyChange change_;
   FabricKeys keys_;
   Rollout rollout_;
+  size_t outdated_switch_count_ = 0;
 };
 
 }  // namespace suvi

@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/text_file.h"
 #include "core/config/values.h"
@@ -114,6 +115,10 @@ bool Rollout::IsTargetStored() const {
   return FormatTopologyJson(target_) == FormatTopologyJson(fabric().topology());
 }
 
+bool Rollout::NeedsNewProcess(const SwitchConfig& config) const {
+  return IsOutdated(config) && !DiffersOnlyInLiveFields(ReadConfig(fabric(), config.name), config);
+}
+
 bool Rollout::IsOutdated(const SwitchConfig& config) const {
   return fabric().FindLocalSwitch(config.label) &&
          ReadTextFile(fabric().directory() / GetConfigFileName(config.name)) !=
@@ -191,6 +196,7 @@ void Rollout::Run(const ProgressHandler& on_progress) {
       RemoveListedTap(transaction_, *config, host);
   }
   WaitForRemovedHosts();
+  const bool has_pending_moves = undone_ == nullptr && !ListPendingMoves(fabric(), target_).empty();
   if (undone_ == nullptr) {
     DrainUnfinishedLinks();
     DrainMovedSwitches();
@@ -259,6 +265,8 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     fabric().GetSharedState(id).ForgetRemovedLinks();
   PublishRevision(fabric(), revision_);
   fabric().ForgetPreviousTopology();
+  // The revision makes the switches flood the moves. No stop request may roll that back.
+  if (has_pending_moves) std::this_thread::sleep_for(GetSettleTime(fabric(), {}));
 }
 
 void Rollout::PublishChange(const Fabric& changed) const {
@@ -373,14 +381,10 @@ void Rollout::DrainMovedSwitches() {
 std::vector<const SwitchConfig*> Rollout::UpdateSwitchesInPlace(
     const ProgressHandler& on_progress) {
   std::vector<const SwitchConfig*> outdated_configs;
-  std::vector<const SwitchConfig*> offered_configs;
   for (const SwitchConfig& config : configs_) {
-    if (!IsOutdated(config)) continue;
-    outdated_configs.push_back(&config);
-    if (undone_ == nullptr || !undone_->replaced_names_.contains(config.name))
-      offered_configs.push_back(&config);
+    if (IsOutdated(config)) outdated_configs.push_back(&config);
   }
-  const std::set<SwitchId> updated_ids = UpdateRunningSwitches(transaction_, offered_configs);
+  const std::set<SwitchId> updated_ids = UpdateRunningSwitches(transaction_, outdated_configs);
   for (const SwitchId id : updated_ids) on_progress(target_.switches[id].name, "updated");
   std::erase_if(outdated_configs,
                 [&](const SwitchConfig* config) { return updated_ids.contains(config->id); });
@@ -390,11 +394,14 @@ std::vector<const SwitchConfig*> Rollout::UpdateSwitchesInPlace(
 void Rollout::ReconfigureSwitch(const SwitchConfig& config) {
   ProcessReplacement replacement(transaction_, config.id);
   const SwitchProcess process = fabric().GetProcess(config.id);
-  const bool restores_program =
-      undone_ != nullptr && undone_->replaced_names_.contains(config.name);
   if (!process.IsAlive()) {
     RequireNoStoredPackets(fabric().directory(), config.name, config.host_ports.size());
-    if (!restores_program || process.IsKeptDead()) return replacement.ConfigureDeadSwitch(config);
+    const bool has_died_in_rollout =
+        undone_ != nullptr && undone_->replaced_names_.contains(config.name);
+    if (!has_died_in_rollout || process.IsKeptDead())
+      return replacement.ConfigureDeadSwitch(config);
+  } else {
+    replacement.RetainProgram();
   }
   const SwitchConfig previous = ReadConfig(fabric(), config.name);
   for (const PortConfig& link : config.ports) {
@@ -406,8 +413,7 @@ void Rollout::ReconfigureSwitch(const SwitchConfig& config) {
   }
   replaced_names_.insert(config.name);
   try {
-    replacement.StartProcess(
-        restores_program ? SwitchProgram::kPrevious : SwitchProgram::kInstalled, &config);
+    replacement.StartProcess(SwitchProgram::kPrevious, &config);
     RequireOpenPorts(fabric(), config.id, previous.host_ports.size());
     replacement.WaitForLinks();
     replacement.WatchProcess(kRecoveryPeriods * config.probe_period() + config.probe_round_trip);
@@ -416,10 +422,6 @@ void Rollout::ReconfigureSwitch(const SwitchConfig& config) {
     if (undone_ != nullptr && process.IsAlive()) throw;
     throw OperationError(error.what() + replacement.RestorePreviousProgram(
                                             undone_ != nullptr ? &config : &previous));
-  }
-  if (restores_program && !Launcher(fabric().directory()).HasPreviousProgram(config.name)) {
-    PrintWarning(config.name +
-                 " runs the installed program, because it or the launcher has died meanwhile");
   }
 }
 

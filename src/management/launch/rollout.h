@@ -31,6 +31,8 @@ class Rollout {
   [[nodiscard]] bool IsTargetStored() const;
   // Whether the stored topology has the switch, and it runs another configuration than `config`.
   [[nodiscard]] bool IsOutdated(const SwitchConfig& config) const;
+  // If not, the switch itself may still ask for one.
+  [[nodiscard]] bool NeedsNewProcess(const SwitchConfig& config) const;
   // Throws OperationError if the target lacks the last path between two racks of `previous`.
   void RequireRemainingPaths(const Fabric& previous) const;
   // Returns the TAP hosts that the target lacks, and that an unfinished rollout has added. Only

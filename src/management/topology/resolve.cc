@@ -191,7 +191,10 @@ SwitchConfig BuildSwitchConfig(const Topology& topology, const SwitchLabels& lab
   config.host_ports = entry.host_ports;
   config.addresses = topology.addresses;
   // Only ToRs read addresses, so a change of prefixes touches no other switch.
-  if (!config.is_tor()) config.addresses.prefixes = config.addresses.sources = {};
+  if (!config.is_tor()) {
+    config.addresses.prefixes = config.addresses.sources = {};
+    config.addresses.host_indexes = {};
+  }
   config.settings = topology.settings;
   config.classes = topology.classes;
   config.round_trip = round_trip;

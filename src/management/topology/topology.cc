@@ -180,6 +180,12 @@ HostLocation GetHostLocation(const Topology& topology, HostIndex host) {
     throw InputError(fmt::format("there is no host {}; the fabric has hosts 0 to {}", host,
                                  topology.addresses.host_count() - 1));
   }
+  if (const std::vector<HostIndex>& indexes = topology.addresses.host_indexes; !indexes.empty()) {
+    // Each host that was added to an earlier rack puts this one a position later.
+    auto position = std::find(indexes.begin() + host, indexes.end(), host);
+    if (position == indexes.end()) position = std::ranges::find(indexes, host);
+    host = position - indexes.begin();
+  }
   const auto first_host = std::upper_bound(first_hosts.begin(), first_hosts.end(), host) - 1;
   return {static_cast<RackId>(first_host - first_hosts.begin()),
           static_cast<HostPortIndex>(host - *first_host)};
@@ -191,11 +197,18 @@ std::string GetHostName(const Topology& topology, HostIndex host) {
 }
 
 std::vector<RackId> ListHostRacks(const Topology& topology) {
-  std::vector<RackId> racks;
+  std::vector<RackId> racks(topology.addresses.host_count());
   for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
-    racks.insert(racks.end(), topology.addresses.GetHostCount(rack), rack);
+    for (const HostIndex host : ListRackHosts(topology.addresses, rack)) racks[host] = rack;
   }
   return racks;
+}
+
+std::vector<HostIndex> ListRackHosts(const AddressPlan& addresses, RackId rack) {
+  std::vector<HostIndex> hosts(addresses.GetHostCount(rack));
+  for (size_t port = 0; port < hosts.size(); ++port)
+    hosts[port] = addresses.GetHostIndex({rack, static_cast<HostPortIndex>(port)});
+  return hosts;
 }
 
 std::vector<Ipv4Address> ListMachines(const Topology& topology) {

@@ -112,6 +112,8 @@ HostLocation GetHostLocation(const Topology& topology, HostIndex host);
 std::string GetHostName(const Topology& topology, HostIndex host);
 // Returns each host's rack, indexed by HostIndex.
 std::vector<RackId> ListHostRacks(const Topology& topology);
+// By HostPortIndex.
+std::vector<HostIndex> ListRackHosts(const AddressPlan& addresses, RackId rack);
 // Returns the distinct addresses of the switches, in ascending order.
 std::vector<Ipv4Address> ListMachines(const Topology& topology);
 bool IsOnLoopback(const Topology& topology);

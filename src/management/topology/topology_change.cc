@@ -6,6 +6,7 @@
 #include "core/config/settings_table.h"
 #include "core/config/values.h"
 #include "management/topology/classes_section.h"
+#include "management/topology/host_indexes.h"
 #include "management/topology/name_index.h"
 #include "management/topology/resolve.h"
 #include "management/topology/switch_labels.h"
@@ -38,9 +39,10 @@ std::optional<uint32_t> MatchLink(const TopologyLink& link, const SwitchMatches&
 }
 
 [[noreturn]] void RefuseRenumbering(std::string_view reason) {
-  throw OperationError(fmt::format(
-      "refusing to renumber hosts: {}; racks and hosts can be added and removed only at the end",
-      reason));
+  throw OperationError(
+      fmt::format("refusing to renumber hosts: {}; racks can be added only at the end, and only "
+                  "the last racks and hosts removed",
+                  reason));
 }
 
 [[noreturn]] void RefuseFixedValue(std::string_view name, std::string_view running_value,
@@ -298,7 +300,12 @@ void ListDifferences(const Topology& running, TopologyChange& change) {
 
 TopologyChange PlanTopologyChange(const Topology& running, const Topology& previous_file,
                                   const Topology& file, double core_count) {
-  RequireSameHosts(running, file);
+  TopologyChange change{.target = file};
+  if (KeepHostIndexes(running, change.target)) {
+    change.kept_values.emplace_back(
+        "running hosts keep their indexes, and the new ones get the next");
+  }
+  RequireSameHosts(running, change.target);
   const SwitchMatches matches = MatchSwitches(file, running);
   RequireSameLabels(running, file, matches);
   if (IsOnLoopback(file) != IsOnLoopback(running)) {
@@ -307,7 +314,6 @@ TopologyChange PlanTopologyChange(const Topology& running, const Topology& previ
   }
   const bool has_same_switches = matches.size() == running.switches.size() &&
                                  std::ranges::count(matches, std::optional<SwitchId>()) == 0;
-  TopologyChange change{.target = file};
   KeepEndpoints(running, has_same_switches ? &previous_file : nullptr, matches, change);
   ListDifferences(running, change);
   if (!file.settings.max_probe_period && previous_file.settings.max_probe_period) {
@@ -327,6 +333,8 @@ uint32_t ComputeTopologyDigest(const Topology& topology) {
   for (const auto& [name, description] : DescribeParts(topology)) {
     sum += HashText(fmt::format("{}: {}", name, description));
   }
+  for (const auto& [location, host] : ListIrregularHostIndexes(topology.addresses))
+    sum += MixBits(uint64_t{host} << 32 | location.rack << 8 | location.port);
   // The order of the racks gives the hosts their indexes and addresses.
   sum += HashRackLists(topology).back() +
          MixBits(uint64_t{topology.addresses.network} << 8 | topology.addresses.rack_prefix_length);

@@ -6,6 +6,7 @@
 #include "core/config/settings_table.h"
 #include "core/config/values.h"
 #include "management/topology/classes_section.h"
+#include "management/topology/host_indexes.h"
 #include "management/topology/hosts_reader.h"
 #include "management/topology/name_index.h"
 #include "management/topology/placement.h"
@@ -88,9 +89,9 @@ std::vector<YamlMap> ReadSwitchEntries(const YamlMap& root) {
   std::vector<YamlMap> entries;
   std::set<std::string> names;
   for (const YamlValue& item : root.GetList("switches")) {
-    entries.push_back(
-        is_clos ? YamlMap(item, {"name", "machine", "port"})
-                : YamlMap(item, {"name", "hosts", "host_link_rate", "group", "machine", "port"}));
+    entries.push_back(is_clos ? YamlMap(item, {"name", "machine", "port"})
+                              : YamlMap(item, {"name", "hosts", "host_indexes", "host_link_rate",
+                                               "group", "machine", "port"}));
     const std::string name = entries.back().Get("name").Parse(ParseName, kMaxSwitchNameLength);
     if (!names.insert(ToLower(name)).second) item.Fail(name + " is listed twice");
   }
@@ -117,6 +118,26 @@ void AddListedSwitches(Topology& topology, std::span<const YamlMap> entries,
           [&] { AddSwitch(topology, name, host_count, rate.value_or(Rate()), group_number); });
     }
   }
+}
+
+void ReadHostIndexes(Topology& topology, const YamlValue& switches,
+                     std::span<const YamlMap> entries) {
+  const NameIndex names(topology);
+  ListedHostIndexes listed;
+  for (const YamlMap& entry : entries) {
+    const YamlValue* indexes = entry.Find("host_indexes");
+    if (indexes == nullptr) continue;
+    const SwitchId id = names.GetSwitch(entry.Get("name").GetText());
+    const size_t port_count = topology.switches[id].host_ports.size();
+    if (port_count == 0) indexes->Fail("the switch has no hosts");
+    for (const YamlValue& item : indexes->GetMapEntries()) {
+      const auto port = static_cast<HostPortIndex>(
+          item.Attribute([&] { return ParseInteger(item.key(), 0, port_count - 1); }));
+      if (!listed.emplace(HostLocation{id, port}, item.Parse(ParseInteger, 0, UINT32_MAX)).second)
+        item.Fail("the port is listed twice");
+    }
+  }
+  switches.Attribute([&] { AssignHostIndexes(topology.addresses, listed); });
 }
 
 void AddListedLinks(Topology& topology, const YamlMap& root, const Defaults& defaults) {
@@ -172,6 +193,7 @@ Topology ReadGraph(const YamlMap& root, std::span<const YamlMap> switch_entries)
   Topology topology{.file_network = network};
   AddListedSwitches(topology, switch_entries, defaults);
   switches.Attribute([&] { AssignHostAddresses(topology, network); });
+  ReadHostIndexes(topology, switches, switch_entries);
   AddListedLinks(topology, root, defaults);
   switches.Attribute([&] { ValidateConnectivity(topology); });
   return topology;

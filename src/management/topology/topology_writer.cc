@@ -3,6 +3,7 @@
 #include "core/config/settings_table.h"
 #include "core/config/values.h"
 #include "management/topology/classes_section.h"
+#include "management/topology/host_indexes.h"
 #include "management/topology/name_index.h"
 #include "management/topology/topology_file.h"
 
@@ -33,12 +34,17 @@ std::string FormatSettingsSection(const Settings& settings) {
 
 std::string FormatSwitchesSection(const Topology& topology) {
   std::string text = "switches:\n";
-  for (const TopologySwitch& entry : topology.switches) {
+  std::map<RackId, std::vector<std::string>> host_indexes;
+  for (const auto& [location, host] : ListIrregularHostIndexes(topology.addresses))
+    host_indexes[location.rack].push_back(fmt::format("{}: {}", location.port, host));
+  for (SwitchId id = 0; const TopologySwitch& entry : topology.switches) {
     text += "  - {name: " + FormatScalar(entry.name);
     if (!entry.host_ports.empty()) {
       text += fmt::format(", hosts: {}, host_link_rate: {}", entry.host_ports.size(),
                           FormatRate(entry.host_ports.front().rate));
     }
+    if (const auto indexes = host_indexes.find(id++); indexes != host_indexes.end())
+      text += fmt::format(", host_indexes: {{{}}}", fmt::join(indexes->second, ", "));
     text += fmt::format(", group: {}, machine: {}, port: {}}}\n", entry.placement_group,
                         FormatIpv4Address(entry.endpoint.address), entry.endpoint.port);
   }

@@ -45,7 +45,8 @@ struct TorProcess {
 
 class RecallScenario {
  public:
-  explicit RecallScenario(uint64_t seed) : random_(seed) {
+  RecallScenario(uint64_t seed, bool moves_in_process)
+      : random_(seed), moves_in_process_(moves_in_process) {
     RestartEgress();
     RestartIngress();
   }
@@ -54,7 +55,7 @@ class RecallScenario {
     switch (random_() % 16) {
       case 0:
         owners_[random_() % kPrefixCount] = random_() % kHostCount;
-        return RestartIngress();
+        return MovePrefixes();
       case 1:
         return random_() % 2 == 0 ? RestartIngress() : RestartEgress();
       case 2:
@@ -125,6 +126,14 @@ class RecallScenario {
     return config;
   }
 
+  void MovePrefixes() {
+    if (!moves_in_process_ || ingress_->half.has_open_recall()) return RestartIngress();
+    // It ends a batch, so the accepted packets are in their channels.
+    RunPeriod(/*is_reliable=*/false);
+    ingress_->context.config.addresses = MakeConfig(0).addresses;
+    ingress_->half.FollowPrefixes();
+  }
+
   void RestartIngress() {
     ingress_.reset();
     ingress_.emplace(MakeConfig(0), *ingress_counters_, ingress_memory_, random_(), to_egress_);
@@ -189,6 +198,7 @@ class RecallScenario {
   }
 
   Random random_;
+  bool moves_in_process_;
   TimePoint now_;
   std::array<HostPortIndex, kPrefixCount> owners_{};
   std::array<bool, kHostCount> is_connected_{};
@@ -204,12 +214,12 @@ class RecallScenario {
   std::optional<TorProcess<Egress>> egress_;
 };
 
-TEST(RecallTest, EachPacketIsWrittenOnceAndInOrder) {
+void CheckRandomScenarios(bool moves_in_process) {
   constexpr uint64_t kSeedCount = 300;
   size_t sealed_seed_count = 0;
-  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+  for (uint64_t seed = 0; seed < kSeedCount && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    RecallScenario scenario(seed);
+    RecallScenario scenario(seed, moves_in_process);
     for (int step = 0; step < 300; ++step) scenario.RunRandomStep();
     scenario.Finish();
     EXPECT_EQ(scenario.written_numbers.size(), scenario.accepted_count);
@@ -217,6 +227,11 @@ TEST(RecallTest, EachPacketIsWrittenOnceAndInOrder) {
     sealed_seed_count += scenario.sealed_report_count > 0 ? 1 : 0;
   }
   EXPECT_GT(sealed_seed_count, kSeedCount / 2);
+}
+
+TEST(RecallTest, EachPacketIsWrittenOnceAndInOrder) { CheckRandomScenarios(false); }
+TEST(RecallTest, EachPacketIsWrittenOnceAndInOrderWithoutANewProcess) {
+  CheckRandomScenarios(true);
 }
 
 }  // namespace

@@ -86,10 +86,41 @@ TEST(TopologyChangeTest, MovesOnlyTheSwitchesThatTheFileGivesAnotherMachine) {
       0);
 }
 
+TEST(TopologyChangeTest, NoHostChangesItsIndexAsAnyRackGrows) {
+  Topology running = Resolve(ParseClos(2));
+  for (const Topology& file : {ParseClos(2, "", 3), ParseClos(3, "", 3), ParseClos(3, "", 5)}) {
+    const Topology target = PlanTopologyChange(running, running, file).target;
+    const Topology applied = ParseTopology(FormatTopology(target), "applied.yaml");
+    EXPECT_EQ(ComputeTopologyDigest(applied), ComputeTopologyDigest(target));
+    EXPECT_NE(ComputeTopologyDigest(file), ComputeTopologyDigest(target));
+    for (HostIndex host = 0; host < target.addresses.host_count(); ++host) {
+      const HostLocation location = GetHostLocation(applied, host);
+      ASSERT_EQ(target.addresses.GetHostIndex(location), host);
+      ASSERT_EQ(ListHostRacks(target)[host], location.rack);
+      if (host < running.addresses.host_count()) {
+        ASSERT_EQ(GetHostLocation(running, host), location);
+      }
+    }
+    EXPECT_THAT(PlanTopologyChange(target, file, file).differences, IsEmpty());
+    running = target;
+  }
+  for (const char* indexes : {"{2: 0}", "{0: 4}", "{0: 1, 1: 1}", "[1]"}) {
+    EXPECT_THROW(ParseTopology(
+                     fmt::format("defaults: {{link_rate: 1Mbit}}\nlinks: ['a:b']\nswitches: "
+                                 "[{{name: a, hosts: 2, host_indexes: {}}}, {{name: b, hosts: 2}}]",
+                                 indexes),
+                     "t.yaml"),
+                 InputError)
+        << indexes;
+  }
+}
+
 TEST(TopologyChangeTest, RefusesWithTheReason) {
   EXPECT_THAT(
-      DescribeRefusal(ParseClos(2, "", 3)),
-      HasSubstr("host 2 is 198.18.1.2/24 at tor-0-1, and would be 198.18.0.4/24 at tor-0-0"));
+      DescribeRefusal(ParseClos(2, "", 1)),
+      HasSubstr("host 1 is 198.18.0.3/24 at tor-0-0, and would be 198.18.1.2/24 at tor-0-1"));
+  EXPECT_THAT(DescribeRefusal(ParseClos(2, "hosts: [{host: 3, name: storage}]", 3)),
+              HasSubstr("refers to host 3, which would be host 2"));
   EXPECT_THAT(DescribeRefusal(ParseClos(3, "network: 10.0.0.0/8")), HasSubstr("renumber"));
   EXPECT_THAT(DescribeRefusal(ParseClos(3, "settings: {host_mtu: 9000}")),
               HasSubstr("host_mtu from 1500 to 9000 needs `suvi down`"));

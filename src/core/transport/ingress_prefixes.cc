@@ -1,0 +1,53 @@
+// How the packets in custody follow a change of prefixes within one process; see ingress_recall.cc.
+#include "core/transport/ingress.h"
+
+namespace suvi {
+
+// An unsent packet's record keeps its former destination, from which Restore derives the same one.
+void Ingress::FollowPrefixes() {
+  std::set<HostLocation> hosts;
+  std::set<HostLocation> pinned_destinations;
+  const auto record_pin = [&](const Packet& packet) {
+    if (LoadRecord<PacketRecord>(context_.custody->slots().GetRecord(packet.slot)).is_pinned != 0)
+      pinned_destinations.insert(packet.destination);
+  };
+  channels_.ForEach([&](const IngressChannel& channel) {
+    hosts.insert(channel.destination());
+    channel.ForEachSentPacket(record_pin);
+  });
+  std::map<HostLocation, std::vector<Packet*>> unsent_packets;
+  std::map<HostLocation, std::vector<Packet*>> redirected_packets;
+  for (const HostLocation host : hosts) {
+    bool has_redirected_packet = false;
+    const auto examine = [&](const Packet& packet) {
+      record_pin(packet);
+      has_redirected_packet |= FindRecallDestination(packet) != host;
+    };
+    ForEachChannelTo(host,
+                     [&](const IngressChannel& channel) { channel.ForEachQueuedPacket(examine); });
+    if (const auto order = class_orders_.find(host); order != class_orders_.end())
+      order->second.ForEachWaitingPacket(examine);
+    if (!has_redirected_packet) continue;
+    for (Packet* packet : TakeUnsentPackets(host)) {
+      packet->destination = FindRecallDestination(*packet);
+      (packet->destination == host ? unsent_packets : redirected_packets)[packet->destination]
+          .push_back(packet);
+    }
+  }
+  // A new owner's own packets may include pinned ones of the same flows, which are older.
+  for (auto& [host, packets] : redirected_packets) {
+    std::vector<Packet*>& all_packets = unsent_packets[host];
+    std::ranges::copy(TakeUnsentPackets(host), std::back_inserter(all_packets));
+    std::ranges::copy(packets, std::back_inserter(all_packets));
+  }
+  BeginRecalls(pinned_destinations);
+  // As after a restart, later packets lie beyond the sequences that a seal covers.
+  for (const ChannelKey key : recalling_channels_)
+    GetDestination(key).identity.next_sequence += kSequenceWindow;
+  for (const auto& [host, packets] : unsent_packets) PrependPackets(host, packets);
+  for (const ChannelKey key : recalling_channels_) RequestAnswer(key);
+  for (const HostLocation host : hosts)
+    ForEachChannelTo(host, [&](IngressChannel& channel) { Schedule(channel); });
+}
+
+}  // namespace suvi
