@@ -34,7 +34,7 @@ It misses a short inversion in a class that is otherwise busy, and any wait for 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | The largest flows | The sampled headers of the ingress ToR, which gained the 5-tuple and the size | A table in each ToR: work for each packet. A capture: a copy of each |
-| `balance` | Any window may have had a step, so only 200 periods in a row fail | The usual rule: without an offered load no step exempts anything, so each burst of the program could fail it |
+| `balance` | Any window may have had a step, so only 200 periods in a row fail. A shorter violation is `not_exercised`: at first it could pass, although no step was observed | The usual rule: without an offered load no step exempts anything, so each burst of the program could fail it |
 | Ctrl-C | Not forwarded, since the terminal has sent it to the program; other signals are | Forwarding all: the program would get the signal twice |
 
 The samples miss flows within a rack. Of iperf3's 11.2 MiB on TAP hosts, 128 samples gave 12.3 MB, as did the port's exact counter.

@@ -63,6 +63,12 @@ struct WindowResult {
   BalanceStatistics other_uplinks;
 };
 
+// Only the run's own hosts record what they offer, so other programs' load can always have stepped.
+// Such a possible step prevents a failure, but gives no pass.
+bool IsOfferedLoadUnknown(const Evidence& evidence) {
+  return evidence.hosts.pair_loads.empty() && !evidence.fabric.other_traffic.empty();
+}
+
 // Which wires a cold path may have.
 enum class ColdWires : uint8_t { kObserved, kObservedWithoutStep, kAlsoUnobserved };
 
@@ -95,11 +101,14 @@ class WindowJudge {
     for (const SampledTraffic& traffic : hot.traffic) {
       const bool is_hashed = traffic.is_hashed || hot.fallback_share >= kFallbackShare;
       Finding finding = JudgeTraffic(hot.wire, traffic, is_hashed);
+      const bool can_be_violation =
+          finding == Finding::kViolation ||
+          (finding == Finding::kExemptByStep && IsOfferedLoadUnknown(context_.evidence));
       if (finding >= Finding::kExemptByStep && CanHaveShorterPath(hot.wire, traffic)) {
-        result.is_undecided |=
-            finding == Finding::kViolation && IsOnShortestPath(hot.wire, traffic);
+        result.is_undecided |= can_be_violation && IsOnShortestPath(hot.wire, traffic);
         finding = Finding::kNotJudged;
       }
+      result.is_undecided |= can_be_violation && finding == Finding::kExemptByStep;
       if (finding <= result.finding) continue;
       result.finding = finding;
       result.traffic = traffic;
@@ -152,11 +161,7 @@ class WindowJudge {
     if (!HasColdPath(traffic, ColdWires::kObserved)) return Finding::kUnobserved;
     if (is_hashed) return Finding::kLoadedByFallback;
     if (has_fault) return Finding::kExemptByFault;
-    // Only the run's own hosts record what they offer, so other programs' load can always have
-    // stepped.
-    const Evidence& evidence = context_.evidence;
-    if (evidence.hosts.pair_loads.empty() && !evidence.fabric.other_traffic.empty())
-      return Finding::kExemptByStep;
+    if (IsOfferedLoadUnknown(context_.evidence)) return Finding::kExemptByStep;
     return HasStep(wire) || !HasColdPath(traffic, ColdWires::kObservedWithoutStep)
                ? Finding::kExemptByStep
                : Finding::kViolation;
@@ -377,7 +382,8 @@ bool DependsOnClockOffset(const Evidence& evidence) {
   Verdict verdict;
   BalanceStatistics statistics;
   JudgeWindows(evidence, Refutation::kAtAnyOffset, verdict, statistics);
-  return verdict.violations.count > 0;
+  return verdict.violations.count > 0 ||
+         (IsOfferedLoadUnknown(evidence) && statistics.undecided_count > 0);
 }
 
 }  // namespace
@@ -423,7 +429,9 @@ Verdict JudgeBalance(const Evidence& evidence, BalanceStatistics& statistics) {
   }
   if (is_undecided) {
     verdict.detail +=
-        "; undecided because a link that counts as lossy or down may have been usable";
+        IsOfferedLoadUnknown(evidence)
+            ? "; undecided because other programs' load may have stepped"
+            : "; undecided because a link that counts as lossy or down may have been usable";
   }
   return verdict;
 }

@@ -44,6 +44,25 @@ TEST_F(BalanceTest, FailsOnHotLinkBesideColdPath) {
   EXPECT_THAT(verdict, FailsWith("spine-0-0:agg-1-0"));
 }
 
+// Judges a run without a flow file, whose second plane is idle for `imbalance_periods`.
+Verdict JudgeOtherProgramsLoad(int imbalance_periods) {
+  ScriptedRun run;
+  run.Start();
+  LoadPlanes(run, 400, 1, 0.6);
+  LoadPlanes(run, imbalance_periods, 1, 0);
+  LoadPlanes(run, 400, 1, 0.6);
+  Evidence evidence = run.Finish().evidence;
+  evidence.hosts.pair_loads.clear();
+  evidence.fabric.other_traffic.push_back({.accepted = 1});
+  return JudgePromises(evidence)[Promise::kBalance];
+}
+
+TEST(UnknownLoadTest, WindowThatBreaksTheRuleGivesNoPass) {
+  EXPECT_THAT(JudgeOtherProgramsLoad(0), Passes());
+  EXPECT_THAT(JudgeOtherProgramsLoad(20), IsNotExercised());
+  EXPECT_THAT(JudgeOtherProgramsLoad(200), FailsWith("200 periods in a row"));
+}
+
 TEST_F(BalanceTest, PassesBelowNinetyPercent) {
   LoadPlanes(run, 300, 0.89, 0.1);
   EXPECT_THAT(Judge(), Passes());
