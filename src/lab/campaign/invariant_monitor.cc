@@ -1,6 +1,7 @@
 #include "lab/campaign/invariant_monitor.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "lab/campaign/violation.h"
 #include "management/topology/switch_labels.h"
@@ -22,12 +23,20 @@ uint64_t HashCopyIdentity(const HeaderSample& sample) {
   return hash;
 }
 
+// Returns the classes in which the ToR `process` has accepted packets from `port`.
+ClassSet GetAcceptedClasses(const SimulatedSwitch& process, HostPortIndex port) {
+  ClassSet classes = 0;
+  for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+    if (process.shared_state().counters().host_classes[port][index].sent.packets.Get() > 0)
+      classes |= GetClassBit(index);
+  }
+  return classes;
+}
+
 // `process` must have the setting ingress_buffer.
 size_t GetIngressBound(const SimulatedSwitch& process, HostPortIndex port) {
   const size_t packet_count = process.config().settings.ingress_buffer.value();
-  const size_t class_count = std::ranges::count_if(
-      process.shared_state().counters().host_classes[port],
-      [](const HostClassCounters& entry) { return entry.sent.packets.Get() > 0; });
+  const size_t class_count = std::popcount(GetAcceptedClasses(process, port));
   // A class also takes packets that follow their flow, and a port learns a class only by reading.
   return class_count <= 1 ? packet_count : class_count * (2 * packet_count + 1);
 }
@@ -51,14 +60,15 @@ void CheckBounds(const SimulatedSwitch& process) {
   }
 }
 
-// `rack_count` includes the racks that the switch's configuration has lost.
-void CheckHostPortBounds(const SimulatedSwitch& process, size_t rack_count) {
+// `rack_count` includes the racks that the switch's configuration has lost. Each of
+// `used_classes` has its own egress buffer.
+void CheckHostPortBounds(const SimulatedSwitch& process, size_t rack_count, ClassSet used_classes) {
   const SwitchConfig& config = process.config();
   const Settings& settings = config.settings;
   if (!config.is_tor() || !(settings.ingress_buffer || settings.egress_buffer)) return;
   // Each channel may add one packet that is ready to a full egress buffer.
   const size_t egress_bound =
-      kTrafficClassCount * (settings.egress_buffer.value_or(UINT32_MAX) + rack_count);
+      std::popcount(used_classes) * (settings.egress_buffer.value_or(UINT32_MAX) + rack_count);
   if (process.state() == ProcessState::kDead) return;
   for (const HostPortView& port : process.core().Inspect().host_ports) {
     Require(
@@ -86,8 +96,11 @@ InvariantMonitor::InvariantMonitor(SimulatedFabric& fabric, BatchObserver next_o
     });
     missed_sample_counts_[process.config().label] += cursor - read_end;
     CheckBounds(process);
+    for (size_t port = 0; port < process.config().host_ports.size(); ++port) {
+      used_classes_ |= GetAcceptedClasses(process, port);
+    }
     if (++batch_count_ % kBatchesPerInspection == 0) {
-      CheckHostPortBounds(process, fabric_.topology().addresses.rack_count());
+      CheckHostPortBounds(process, fabric_.topology().addresses.rack_count(), used_classes_);
     }
     if (next_observer_) next_observer_(process);
   });

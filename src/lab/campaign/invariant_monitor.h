@@ -35,6 +35,7 @@ class InvariantMonitor {
   BatchObserver next_observer_;
   std::deque<WireCopy> recent_copies_;
   uint64_t batch_count_ = 0;
+  ClassSet used_classes_ = GetClassBit(kDefaultClass);
   std::vector<uint64_t> sample_cursors_;  // By SwitchId.
   // Samples that a batch overwrote in the ring. Each exempts one unconfirmed step.
   std::unordered_map<SwitchLabel, uint64_t> missed_sample_counts_;
