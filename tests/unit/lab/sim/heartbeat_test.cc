@@ -31,10 +31,12 @@ uint64_t CountLinkFailures(const TestFabric& fabric) {
 // The name pattern of the late switches, and their gap in probe periods.
 class LateBatchTest : public testing::TestWithParam<std::tuple<const char*, int>> {
  protected:
-  LateBatchTest() {
-    fabric_.WaitUntilConverged();
-    fabric_.RunFor(100ms);
-    DelayBatches(fabric_, std::get<0>(GetParam()), gap_);
+  LateBatchTest() { DelayBatchesAfterConvergence(fabric_); }
+
+  void DelayBatchesAfterConvergence(TestFabric& fabric) const {
+    fabric.WaitUntilConverged();
+    fabric.RunFor(100ms);
+    DelayBatches(fabric, std::get<0>(GetParam()), gap_);
   }
 
   const Duration gap_ = std::get<1>(GetParam()) * kProbePeriod + 70us;
@@ -114,6 +116,26 @@ TEST_P(LateBatchTest, LeavesFailoverToBeJudged) {
   // A wire that has been idle for 10 periods has nothing to fail over, so only some faults count.
   EXPECT_GE(statistics.fault_count, gap_ < 10 * kProbePeriod ? 3 : 2);
   EXPECT_EQ(statistics.judged_fault_count, statistics.fault_count);
+}
+
+// The three faults of a run fall into different thirds of the longest gap, so that one of them
+// finds recent data on its wires.
+TEST_P(LateBatchTest, LeavesEachKindOfFaultToBeJudged) {
+  for (const std::string_view rows :
+       {"0.1,kill,agg-0-0,\n0.14,kill,agg-1-0,\n0.18,kill,agg-2-0,",
+        "0.1,pause,agg-0-0,\n0.14,pause,agg-1-0,\n0.18,pause,agg-2-0,",
+        "0.1,cut-one-way,tor-0-0:agg-0-0,\n0.14,cut-one-way,tor-1-0:agg-1-0,\n"
+        "0.18,cut-one-way,tor-2-0:agg-2-0,"}) {
+    SCOPED_TRACE(rows);
+    TestFabric fabric(fabric_.topology());
+    DelayBatchesAfterConvergence(fabric);
+    const SimulationResult result =
+        fabric.Simulate(MakeRackMesh(fabric.topology(), 2e6, 250ms), rows);
+    EXPECT_TRUE(IsLossless(result));
+    const FailoverStatistics& statistics = result.run.verdicts.failover;
+    EXPECT_GE(statistics.fault_count, 1);
+    EXPECT_EQ(statistics.judged_fault_count, statistics.fault_count);
+  }
 }
 
 std::string FormatLateTier(const testing::TestParamInfo<LateBatchTest::ParamType>& info) {
