@@ -125,7 +125,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit("core/transport/ingress.cc", "channel.SaveWindow();", ""),
     ],
     "placeholder_replaces_an_oversized_packet": [
-        Edit(CHANNEL, "packet.ip_size > egress_mtu_", "false"),
+        Edit(CHANNEL, "packet.largest_packet_size() > egress_mtu_", "false"),
     ],
     "degraded_hop_takes_the_overflow": [
         Edit(ROUTES, "kOverflowStartLoad = 0.78F", "kOverflowStartLoad = 9"),
@@ -199,13 +199,13 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(RECOVERY, "  MarkDiscardedPackets(ack, echoed_send_time);", ""),
     ],
     "duplicates_are_acknowledged": [
-        Edit(EGRESS, "  if (active.arrival_count++ == 0",
+        Edit(EGRESS, "  if (active.arrival_count == 0",
              "  if (!header.is_ack_request && active.window.IsDuplicate(header.sequence) &&\n"
              "      header.base <= active.window.cumulative()) return true;\n"
-             "  if (active.arrival_count++ == 0"),
+             "  if (active.arrival_count == 0"),
     ],
     "egress_never_drops": [
-        Edit(EGRESS, "    return discarded[DiscardReason::kEgressFull].Add();",
+        Edit(EGRESS, "    return discarded[DiscardReason::kEgressFull].Add(header.packet_count);",
              "    active.window.MarkReleased(header.sequence);\n"
              "    return active.window.MarkResolved(header.sequence);"),
     ],
@@ -282,8 +282,10 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit("core/link/replay_window.h", " || gap->begin > sequence", ""),
     ],
     "sealed_header_is_authenticated": [
-        Edit("core/link/datagram_protector.cc", "datagram.data(), kFixedHeaderSize",
-             "datagram.data(), 1"),
+        Edit("core/link/datagram_protector.cc", "datagram.first(kFixedHeaderSize),\n",
+             "datagram.first(1),\n"),
+        Edit("core/link/datagram_protector.cc", "datagram.first(kFixedHeaderSize), payload",
+             "datagram.first(1), payload"),
     ],
     "cipher_nonce_has_the_datagram_kind": [
         Edit("core/link/datagram_protector.cc", "nonce[0] = datagram[1];", ""),
