@@ -25,7 +25,7 @@ Waiting until the earlier packets have left custody is not enough. Two more case
 - **A sent packet was given up.** A late copy could still be written. Within one channel, the next record's `base` prevents that. Now the other classes send nothing new until a report shows that the egress ToR has stored that `base`.
 - **The ingress ToR lost its state.** The new incarnation would take over one class, and leave the old one's packets in another. Now the default class's channel decides the owner of all four, and a takeover moves the port's queued packets into one FIFO.
 
-The campaign found two errors, both of which let a buffer grow with each restart. A ToR forgot which class had paused a port with one queue, and took one frame too many. And it took a class that followers had filled beyond its ingress buffer for the legacy of a larger configuration, and moved the excess to the hold buffer.
+The campaign found three errors, each of which let a buffer grow with a restart. A ToR forgot which class had paused a port with one queue, and took one frame too many. It took a class that followers had filled beyond its ingress buffer for the legacy of a larger configuration, and moved the excess to the hold buffer. And it chose each follower's class anew, which is now stored (seed 30242).
 
 ## Backlogs
 
@@ -48,3 +48,25 @@ I had expected the backlog *for* the rack to be the cause, and its demotion gain
 | A channel that another one overtakes at a full uplink still sends one packet | Links know nothing of a channel whose only hop another one keeps full |
 
 The multiplied delays had hidden a bug. Records that lost their hop went behind the same batch's arrivals, whose reports then showed them as lost: 78 needless retransmissions of 300 packets, where the test allows 30.
+
+## Results
+
+A training job with its RPCs, beside a checkpoint and a rebuild on the same hosts of `small` (`bench/training_beside_storage.py`). Each figure is relative to the job alone, and the last to the same work unmarked. Simulated, seed 1:
+
+| | Median step | Worst step | RPC p99 | End of all work |
+|---|---|---|---|---|
+| Unmarked, network model | 4.39 | 7.61 | 11.9 | 1 |
+| Classes, network model | 0.99 | 1.00 | 1.11 | 0.86 |
+| Classes, machine model | 1.11 | 1.11 | 1.17 | 0.78 |
+| And a higher class passes the host link's read-ahead | 1.05 | 1.09 | 1.08 | 0.78 |
+| Machine model with batches of 3.5 ms, without that | 1.15 | 1.43 | 1.51 | 0.76 |
+| And with it | 1.05 | 1.15 | 1.13 | 0.68 |
+
+Classes on the links and in the traffic hosts alone had gained nothing: the worst step was still 11.9 times as long, since storage filled the one ingress buffer.
+
+A stream port reads two batch intervals ahead of its link, so each exchange began behind that much storage traffic. A frame now finishes one transfer after the last of its class or a higher one, as [on a wire](link-scheduler.md#wires-that-stamp-ahead), and later frames pay for it.
+A separate read limit for each class would starve the low ones, since a saturated high class would keep their limit in the future for good.
+
+## Cost
+
+Unmarked traffic takes 712 more instructions for each packet of the simulated swing (30,485 to 31,197, or 2.3%), spread over 30 functions. Keeping the allocation of a class's tables out of line saved only 31, and was dropped. Twelve unmarked training steps took exactly as long as before.

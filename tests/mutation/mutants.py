@@ -352,6 +352,18 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit("core/switch/edge_restore.cc",
              "    if (is_kept) host_ports_[port].RestoreConnection();\n", ""),
     ],
+    "flow_waits_for_its_packets_in_another_class": [
+        Edit("core/transport/class_order.cc", "if (!must_wait) {", "if (true) {"),
+    ],
+    "class_waits_until_a_give_up_is_stored": [
+        Edit(RECOVERY, "if (!sent_.empty()) MarkUnsettled();", ""),
+    ],
+    "egress_stores_an_advanced_base": [
+        Edit(EGRESS, "log_.Resolve(key, header.base - 1, header.base - 1);", ""),
+    ],
+    "takeover_puts_queued_packets_first": [
+        Edit(EGRESS, "has_queued_packets && port", "!has_queued_packets && port"),
+    ],
     "copy_never_returns_to_a_visited_switch": [
         Edit("core/switch/forwarder.cc",
              "neighbors_.InsertPort(record.GetVisited(index), ports);", ""),

@@ -12,8 +12,8 @@ namespace suvi {
 // Two packets *conflict* if they are of one flow, or if one is a fragment and they share a source
 // port of the ToR and a protocol. Invariant: conflicting packets that are *active*, that is queued
 // in a channel or sent, are in one class. So a packet either takes the class of its predecessors,
-// or waits here until they have left custody. Nothing is stored: a recovery adds the sent packets,
-// and then the others in the order of their acceptance.
+// or waits here until they have left custody. Only each packet's class is stored: a recovery adds
+// the sent packets, and then the others in the order of their acceptance.
 class ClassOrder {
  public:
   // A flow follows its predecessors' class for this many consecutive packets. So one that

@@ -31,6 +31,7 @@ IngressChannel& Ingress::ChooseChannel(Packet& packet) {
   if (traffic_class == packet.traffic_class || !ledger_.TryChangeClass(packet, traffic_class)) {
     return own_channel;
   }
+  CommitClass(*context_.custody, packet);
   // The channel may be new and idle.
   UpdateDeadline(own_channel);
   return GetChannel({packet.destination, traffic_class});

@@ -85,10 +85,7 @@ void Ingress::RestorePacket(const PacketRecord& record, Slot slot) {
   packet->sender =
       context_.config.addresses.GetHostIndex({context_.config.id, packet->source_port});
   ledger_.ChargePort(*packet);
-  IngressChannel& channel = record.is_sent()
-                                ? GetChannel({packet->destination, packet->traffic_class})
-                                : ChooseChannel(*packet);
-  channel.RestorePacket(packet, record);
+  GetChannel({packet->destination, packet->traffic_class}).RestorePacket(packet, record);
 }
 
 }  // namespace suvi

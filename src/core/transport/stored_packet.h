@@ -25,6 +25,15 @@ inline void CommitAcceptance(Custody& custody, const Packet& packet) {
   transaction.Commit();
 }
 
+// For a packet that follows its flow into another class, whose buffer a recovery must charge too.
+inline void CommitClass(Custody& custody, const Packet& packet) {
+  uint8_t* address = custody.slots().GetRecord(packet.slot);
+  auto record = LoadRecord<PacketRecord>(address);
+  record.traffic_class = packet.traffic_class;
+  custody.transaction().Write(address, record);
+  custody.transaction().Commit();
+}
+
 // Before the first transmission. If `is_congested`, an ECN-capable packet is marked.
 inline void CommitSequence(Custody& custody, const Packet& packet, Incarnation target,
                            bool is_congested) {
@@ -34,7 +43,6 @@ inline void CommitSequence(Custody& custody, const Packet& packet, Incarnation t
   record.number = packet.sequence;
   record.destination_rack = packet.destination.rack;
   record.destination_port = packet.destination.port;
-  record.traffic_class = packet.traffic_class;
   record.target = target;
   if (is_congested && IsEcnCapable(packet.ip_packet())) {
     transaction.SaveBytes(packet.ip_packet());

@@ -68,6 +68,10 @@ TEST(CampaignSeedTest, ConnectionWithinAStallOfItsTorRestartsTheHoldTimeout) {
   EXPECT_FALSE(HasSlowChecksViolation(9'100'002'050));
 }
 
+TEST(CampaignSeedTest, HandoverLeavesEachClassWithinItsIngressBuffer) {
+  EXPECT_FALSE(RunScenario(GenerateScenario(30'242)).violation);
+}
+
 TEST(CampaignSeedTest, SlowMachinesAmongLongDelaySpikesMakeProgress) {
   EXPECT_FALSE(RunScenario(GenerateScenario(8'204'004'202, ScenarioVariant::kCrashes)).violation);
 }
