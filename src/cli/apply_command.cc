@@ -1,7 +1,7 @@
 #include "cli/transaction_command.h"
+#include "management/launch/apply/reconfiguration.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/generation.h"
-#include "management/launch/reconfiguration.h"
 #include "management/topology/topology_file.h"
 
 namespace suvi {

@@ -1,7 +1,7 @@
 // The subcommands drain, undrain and restart.
 #include "cli/fabric_command.h"
 #include "cli/transaction_command.h"
-#include "management/launch/maintenance.h"
+#include "management/launch/maintenance/maintenance.h"
 #include "management/launch/switch_program.h"
 #include "management/topology/name_index.h"
 

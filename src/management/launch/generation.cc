@@ -4,7 +4,7 @@
 
 #include "base/errors.h"
 #include "core/config/values.h"
-#include "management/launch/fabric_view.h"
+#include "management/launch/maintenance/fabric_view.h"
 #include "management/topology/topology_change.h"
 
 namespace suvi {

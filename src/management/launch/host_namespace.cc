@@ -20,12 +20,12 @@
 #include "daemon/holder/holder_requests.h"
 #include "daemon/io/namespace_watch.h"
 #include "daemon/io/tap_loss_account.h"
+#include "management/launch/apply/port_changes.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/host_identity.h"
 #include "management/launch/host_routes.h"
 #include "management/launch/iproute.h"
 #include "management/launch/machine.h"
-#include "management/launch/port_changes.h"
 
 namespace suvi {
 namespace {

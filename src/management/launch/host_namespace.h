@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "daemon/io/tap_device.h"
-#include "management/launch/transaction.h"
+#include "management/launch/maintenance/transaction.h"
 
 namespace suvi {
 

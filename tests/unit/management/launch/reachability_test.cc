@@ -1,4 +1,4 @@
-#include "management/launch/reachability.h"
+#include "management/launch/maintenance/reachability.h"
 
 #include <gtest/gtest.h>
 

@@ -5,8 +5,8 @@
 // drain_record.h explains why this machine knows the drains of all others.
 #pragma once
 
-#include "management/launch/fabric_view.h"
-#include "management/launch/transaction.h"
+#include "management/launch/maintenance/fabric_view.h"
+#include "management/launch/maintenance/transaction.h"
 
 namespace suvi {
 

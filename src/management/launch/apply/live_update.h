@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "management/launch/transaction.h"
+#include "management/launch/maintenance/transaction.h"
 
 namespace suvi {
 

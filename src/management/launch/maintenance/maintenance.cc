@@ -1,13 +1,13 @@
-#include "management/launch/maintenance.h"
+#include "management/launch/maintenance/maintenance.h"
 
 #include <fmt/format.h>
 
 #include "base/system_time.h"
 #include "core/config/values.h"
-#include "management/launch/handover.h"
-#include "management/launch/last_path.h"
 #include "management/launch/machine.h"
-#include "management/launch/process_replacement.h"
+#include "management/launch/maintenance/handover.h"
+#include "management/launch/maintenance/last_path.h"
+#include "management/launch/maintenance/process_replacement.h"
 #include "management/topology/name_index.h"
 
 namespace suvi {

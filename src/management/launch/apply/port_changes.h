@@ -1,7 +1,7 @@
 // The steps of a rollout that keep a change of host ports from losing their frames.
 #pragma once
 
-#include "management/launch/transaction.h"
+#include "management/launch/maintenance/transaction.h"
 
 namespace suvi {
 

@@ -2,7 +2,7 @@
 // finishes the file fences their old instances, so every machine makes them, wherever those run.
 #pragma once
 
-#include "management/launch/transaction.h"
+#include "management/launch/maintenance/transaction.h"
 
 namespace suvi {
 

@@ -1,9 +1,9 @@
-#include "management/launch/switch_moves.h"
+#include "management/launch/apply/switch_moves.h"
 
 #include <fmt/core.h>
 
 #include "base/errors.h"
-#include "management/launch/last_path.h"
+#include "management/launch/maintenance/last_path.h"
 #include "management/topology/name_index.h"
 #include "management/topology/topology_change.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "management/launch/transaction.h"
+#include "management/launch/maintenance/transaction.h"
 
 namespace suvi {
 

@@ -1,12 +1,12 @@
-#include "management/launch/last_path.h"
+#include "management/launch/maintenance/last_path.h"
 
 #include <fmt/core.h>
 
 #include <map>
 
 #include "base/errors.h"
-#include "management/launch/drain_record.h"
-#include "management/launch/reachability.h"
+#include "management/launch/maintenance/drain_record.h"
+#include "management/launch/maintenance/reachability.h"
 
 namespace suvi {
 namespace {

@@ -1,4 +1,4 @@
-#include "management/launch/fabric_view.h"
+#include "management/launch/maintenance/fabric_view.h"
 
 #include <map>
 #include <nlohmann/json.hpp>

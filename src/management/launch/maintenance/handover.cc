@@ -1,4 +1,4 @@
-#include "management/launch/handover.h"
+#include "management/launch/maintenance/handover.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>

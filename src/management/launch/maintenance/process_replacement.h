@@ -8,7 +8,7 @@
 #include <map>
 #include <set>
 
-#include "management/launch/transaction.h"
+#include "management/launch/maintenance/transaction.h"
 
 namespace suvi {
 

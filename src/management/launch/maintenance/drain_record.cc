@@ -1,11 +1,11 @@
-#include "management/launch/drain_record.h"
+#include "management/launch/maintenance/drain_record.h"
 
 #include <map>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
 #include "base/errors.h"
-#include "management/launch/reachability.h"
+#include "management/launch/maintenance/reachability.h"
 
 namespace suvi {
 namespace {

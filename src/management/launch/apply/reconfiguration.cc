@@ -1,4 +1,4 @@
-#include "management/launch/reconfiguration.h"
+#include "management/launch/apply/reconfiguration.h"
 
 #include <fcntl.h>
 
@@ -6,12 +6,12 @@
 
 #include "core/config/values.h"
 #include "daemon/io/tap_device.h"
-#include "management/launch/handover.h"
-#include "management/launch/last_path.h"
+#include "management/launch/apply/switch_moves.h"
 #include "management/launch/machine.h"
-#include "management/launch/maintenance.h"
+#include "management/launch/maintenance/handover.h"
+#include "management/launch/maintenance/last_path.h"
+#include "management/launch/maintenance/maintenance.h"
 #include "management/launch/ping.h"
-#include "management/launch/switch_moves.h"
 #include "management/topology/core_count.h"
 
 namespace suvi {

@@ -1,4 +1,4 @@
-#include "management/launch/transaction.h"
+#include "management/launch/maintenance/transaction.h"
 
 #include <fcntl.h>
 #include <sys/file.h>

@@ -1,4 +1,4 @@
-#include "management/launch/port_changes.h"
+#include "management/launch/apply/port_changes.h"
 
 #include <fmt/core.h>
 
@@ -11,8 +11,8 @@
 #include "daemon/holder/holder_requests.h"
 #include "daemon/io/tap_programs.h"
 #include "management/client/control_client.h"
-#include "management/launch/handover.h"
 #include "management/launch/host_namespace.h"
+#include "management/launch/maintenance/handover.h"
 
 namespace suvi {
 namespace {

@@ -1,4 +1,4 @@
-#include "management/launch/live_update.h"
+#include "management/launch/apply/live_update.h"
 
 #include <absl/cleanup/cleanup.h>
 

@@ -1,4 +1,4 @@
-#include "management/launch/prefix_moves.h"
+#include "management/launch/apply/prefix_moves.h"
 
 #include <map>
 #include <set>

@@ -7,7 +7,7 @@
 // remove the link, also after that has separated it from the majority.
 #pragma once
 
-#include "management/launch/fabric_view.h"
+#include "management/launch/maintenance/fabric_view.h"
 
 namespace suvi {
 

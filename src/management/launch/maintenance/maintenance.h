@@ -4,7 +4,7 @@
 
 #include <string_view>
 
-#include "management/launch/transaction.h"
+#include "management/launch/maintenance/transaction.h"
 
 namespace suvi {
 

@@ -1,7 +1,7 @@
 // `suvi apply`: checks a changed topology file, rolls it out, and rolls it back after a failure.
 #pragma once
 
-#include "management/launch/rollout.h"
+#include "management/launch/apply/rollout.h"
 #include "management/topology/topology_change.h"
 
 namespace suvi {

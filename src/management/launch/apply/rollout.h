@@ -7,7 +7,7 @@
 #include <map>
 #include <set>
 
-#include "management/launch/transaction.h"
+#include "management/launch/maintenance/transaction.h"
 #include "management/topology/fabric_key.h"
 
 namespace suvi {

@@ -1,4 +1,4 @@
-#include "management/launch/process_replacement.h"
+#include "management/launch/maintenance/process_replacement.h"
 
 #include <fmt/core.h>
 
@@ -9,10 +9,10 @@
 #include "core/config/values.h"
 #include "daemon/control/switch_config_json.h"
 #include "daemon/daemon_interface.h"
-#include "management/launch/handover.h"
-#include "management/launch/last_path.h"
-#include "management/launch/maintenance.h"
-#include "management/launch/port_changes.h"
+#include "management/launch/apply/port_changes.h"
+#include "management/launch/maintenance/handover.h"
+#include "management/launch/maintenance/last_path.h"
+#include "management/launch/maintenance/maintenance.h"
 #include "management/launch/supervisor.h"
 
 namespace suvi {
