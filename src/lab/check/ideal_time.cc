@@ -40,9 +40,11 @@ IdealTimeModel::IdealTimeModel(const Evidence& evidence)
       link.delay = std::min(link.delay, FromSeconds(fault.value));
     }
   }
+  host_rates_.resize(host_racks_.size());
   for (size_t rack = 0; rack < topology_.addresses.rack_count(); ++rack) {
     const TopologySwitch& tor = topology_.switches[rack];
-    for (const HostPortConfig& port : tor.host_ports) host_rates_.push_back(port.rate);
+    for (size_t port = 0; const HostIndex host : ListRackHosts(topology_.addresses, rack))
+      host_rates_[host] = tor.host_ports[port++].rate;
     double rate_bps = 0;
     for (const uint32_t link : tor.links) rate_bps += links_[link].rate.bits_per_second();
     rack_rates_.push_back(Rate::FromBitsPerSecond(rate_bps));

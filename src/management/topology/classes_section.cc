@@ -73,6 +73,13 @@ void AddHosts(std::string_view text, const Topology& topology, const NameIndex& 
   }
   const HostLocation first = GetHostLocation(topology, hosts.first);
   const HostLocation last = GetHostLocation(topology, hosts.last);
+  if (!plan.host_indexes.empty()) {
+    for (HostIndex host = hosts.first; host <= hosts.last; ++host) {
+      const Ipv4Address address = plan.GetHostAddress(GetHostLocation(topology, host));
+      addresses.push_back({address, address});
+    }
+    return;
+  }
   for (RackId rack = first.rack; rack <= last.rack; ++rack) {
     const HostPortIndex first_port = rack == first.rack ? first.port : 0;
     const HostPortIndex last_port = rack == last.rack ? last.port : plan.GetHostCount(rack) - 1;

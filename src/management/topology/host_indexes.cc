@@ -27,6 +27,14 @@ std::set<HostIndex> ListReferencedHosts(const Topology& topology) {
   for (const TapPort& tap : topology.taps) hosts.insert(tap.host);
   for (const Server& server : topology.servers)
     hosts.insert(server.hosts.begin(), server.hosts.end());
+  for (const ClassRule& rule : topology.classes.rules) {
+    for (const auto& [first, last] : rule.addresses) {
+      for (const Ipv4Address address : {first, last}) {
+        if (const auto host = addresses.FindHost(address))
+          hosts.insert(addresses.GetHostIndex(*host));
+      }
+    }
+  }
   return hosts;
 }
 

@@ -115,6 +115,15 @@ TEST(TopologyChangeTest, NoHostChangesItsIndexAsAnyRackGrows) {
   }
 }
 
+TEST(TopologyChangeTest, ClassRulesFollowTheHostsIndexes) {
+  const std::string rule = "classes: {bulk: {match: [{hosts: [1-2]}]}}\n";
+  EXPECT_THAT(DescribeRefusal(ParseClos(2, rule, 3)), HasSubstr("refers to host 2"));
+  const Topology running = Resolve(ParseClos(2));
+  const Topology grown = PlanTopologyChange(running, running, ParseClos(2, "", 3)).target;
+  EXPECT_EQ(ParseTopology(FormatTopology(grown) + rule, "applied.yaml").classes,
+            ParseClos(2, rule).classes);
+}
+
 TEST(TopologyChangeTest, RefusesWithTheReason) {
   EXPECT_THAT(
       DescribeRefusal(ParseClos(2, "", 1)),

@@ -1,0 +1,55 @@
+#!/usr/bin/env python3
+"""Times `suvi apply` for one link's rate and for one prefix, on an idle fabric.
+
+Further arguments go to `suvi generate`.
+"""
+
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+SUVI = os.environ.get("SUVI", str(Path(__file__).resolve().parents[1] / "build/bin/suvi"))
+TARGET_S = 1
+CHANGES = {"halve a link's rate": 'links: [{link: "tor-0-0:agg-0-0", rate: 2.5Mbit}]',
+           "restore it": "",
+           "add a prefix": "hosts: [{host: 0, prefixes: [10.1.0.0/16]}]",
+           "move it": "hosts: [{host: 9, prefixes: [10.1.0.0/16]}]",
+           "remove it": ""}
+
+
+def run_suvi(*arguments: object) -> str:
+    return subprocess.check_output([SUVI, *map(str, arguments)], text=True)
+
+
+def list_pids() -> set[int]:
+    return {row["pid"] for row in json.loads(run_suvi("status", "--json"))["switches"]}
+
+
+def main() -> int:
+    text = run_suvi("generate", "--preset=reference", "--link-rate=5Mbit", *sys.argv[1:])
+    longest_s = 0.0
+    with tempfile.TemporaryDirectory() as directory:
+        os.environ["SUVI_RUN_DIR"] = directory + "/run"
+        path = Path(directory, "fabric.yaml")
+        path.write_text(text)
+        try:
+            run_suvi("up", path)
+            for name, section in 3 * list(CHANGES.items()):
+                path.write_text(text + section)
+                pids, start_time = list_pids(), time.monotonic()
+                output = run_suvi("apply", path)
+                duration_s = time.monotonic() - start_time
+                longest_s = max(longest_s, duration_s)
+                print(f"{name}: {duration_s:.2f} s (target {TARGET_S}), {output.count(' updated')} "
+                      f"switches updated, {len(pids - list_pids())} replaced", flush=True)
+        finally:
+            run_suvi("down")
+    return int(longest_s > TARGET_S)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
