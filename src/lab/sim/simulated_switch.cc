@@ -390,7 +390,7 @@ void SimulatedSwitch::ReadDatagrams() {
         train.arrival_time - GetElapsedWireDelay(model_, shared_state_, train.port) + clock_offset_;
     train.ForEachDatagram([&](Bytes datagram) {
       const MutableBytes buffer = core_->arena().GetBuffer(0).first(datagram.size());
-      std::ranges::copy(datagram, buffer.begin());
+      std::copy(datagram.begin(), datagram.end(), buffer.begin());
       core_->HandleDatagram(train.port, buffer, time);
     });
     ++work_.datagram_transfers;
