@@ -88,8 +88,9 @@ TEST(TopologyChangeTest, MovesOnlyTheSwitchesThatTheFileGivesAnotherMachine) {
 
 TEST(TopologyChangeTest, NoHostChangesItsIndexAsAnyRackGrows) {
   Topology running = Resolve(ParseClos(2));
+  Topology previous_file = running;
   for (const Topology& file : {ParseClos(2, "", 3), ParseClos(3, "", 3), ParseClos(3, "", 5)}) {
-    const Topology target = PlanTopologyChange(running, running, file).target;
+    const Topology target = PlanTopologyChange(running, previous_file, file).target;
     const Topology applied = ParseTopology(FormatTopology(target), "applied.yaml");
     EXPECT_EQ(ComputeTopologyDigest(applied), ComputeTopologyDigest(target));
     EXPECT_NE(ComputeTopologyDigest(file), ComputeTopologyDigest(target));
@@ -103,6 +104,7 @@ TEST(TopologyChangeTest, NoHostChangesItsIndexAsAnyRackGrows) {
     }
     EXPECT_THAT(PlanTopologyChange(target, file, file).differences, IsEmpty());
     running = target;
+    previous_file = file;
   }
   for (const char* indexes : {"{2: 0}", "{0: 4}", "{0: 1, 1: 1}", "[1]"}) {
     EXPECT_THROW(ParseTopology(
