@@ -135,9 +135,7 @@ TEST_F(DegradedLinkTest, OnlyALinkThatIsLossierThanItsPeersIsAvoided) {
   for (int trial = 0; trial < 5; ++trial) {
     usual_count += CountPackets(100ms);
     // A link that is still avoided would pass the trial without a detection.
-    EXPECT_TRUE(
-        fabric_.WaitUntil([&] { return fabric_.GetLink(kLink).is_degraded.Get() == 0; }, 50ms))
-        << "trial " << trial;
+    EXPECT_EQ(fabric_.GetLink(kLink).is_degraded.Get(), 0) << "trial " << trial;
     fabric_.Inject("set-loss", kLink, "0.1");
     fabric_.RunFor(30ms);
     lossy_count += CountPackets(100ms);
