@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/routing/map_network.h"
@@ -122,40 +123,49 @@ TEST(FabricMapTest, KeepsADeadSwitchThatItsNeighborsList) {
   EXPECT_EQ(std::ranges::count_if(nodes, &FabricMap::Node::is_known), MapNetwork::kRackCount + 1);
 }
 
-// 400 leaves, in 16 groups with one parent each. Both roots are linked to all parents.
-class LargeMapTest : public testing::Test {
- protected:
+// 400 leaves, in 16 groups with one parent each. Both roots are linked to all parents, and the
+// first has restarted.
+struct RestartedRootMap {
   static constexpr SwitchLabel kRoot = 1000;
   static constexpr SwitchLabel kFirstParent = 500;
 
-  LargeMapTest() {
+  RestartedRootMap() {
     for (SwitchLabel leaf = 0; leaf < 400; ++leaf) {
       const SwitchLabel parent = kFirstParent + leaf % 16;
-      for (const int label : {+leaf, +kRoot, kRoot + 1}) network_.AddLink(label, parent);
+      for (const int label : {+leaf, +kRoot, kRoot + 1}) network.AddLink(label, parent);
     }
-    network_.ConfigureGraph();
-    network_.StartAllSwitches();
-    network_.RunPeriods(15);
+    network.ConfigureGraph();
+    network.StartAllSwitches();
+    network.RunPeriods(15);
+    // The first leaf has received each entry once, and over this link.
+    map_size = network.switches[kFirstParent].ports[0].sent_size;
+    network.StartSwitch(kRoot);
+    network.RunPeriods(10);
   }
 
-  // The first leaf has received each entry once, and over this link.
-  size_t GetLeafLinkSize() { return network_.switches[kFirstParent].ports[0].sent_size; }
-
-  MapNetwork network_;
+  MapNetwork network;
+  size_t map_size = 0;
 };
 
-TEST_F(LargeMapTest, EachNeighborSendsARestartedSwitchOnlyAPartOfTheMap) {
-  const size_t map_size = GetLeafLinkSize();
-  network_.StartSwitch(kRoot);
-  network_.RunPeriods(10);
-  ExpectExactMaps(network_);
-  const MapNetwork::Switch& root = network_.switches[kRoot];
+TEST(LargeMapTest, EachNeighborSendsARestartedSwitchOnlyAPartOfTheMap) {
+  auto [network, map_size] = RestartedRootMap();
+  ExpectExactMaps(network);
+  const MapNetwork::Switch& root = network.switches[RestartedRootMap::kRoot];
   for (size_t port = 0; port < root.ports.size(); ++port) {
-    const MapNetwork::Switch& parent = network_.switches[root.config.ports[port].neighbor_label];
-    EXPECT_LT(parent.ports[parent.FindPort(kRoot)].sent_size, map_size / 2);
+    const MapNetwork::Switch& parent = network.switches[root.config.ports[port].neighbor_label];
+    EXPECT_LT(parent.ports[parent.FindPort(RestartedRootMap::kRoot)].sent_size, map_size / 2);
     // Each parent has subscribed to the other groups at both roots.
     EXPECT_LT(root.ports[port].sent_size, map_size);
   }
+}
+
+TEST(KnownIssueTest, RestartedSwitchSendsEachNeighborUnderHalfOfTheMap) {
+  auto [network, map_size] = RestartedRootMap();
+  size_t max_sent_size = 0;
+  for (const auto& port : network.switches[RestartedRootMap::kRoot].ports)
+    max_sent_size = std::max(max_sent_size, port.sent_size);
+  const size_t max_size = map_size / 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_sent_size, max_size), "max_sent_size");
 }
 
 TEST(FabricMapTest, ChangesOfGradesStayWithinTheirBudgetAndTheLastOnesArrive) {

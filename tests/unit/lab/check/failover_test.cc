@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -135,6 +136,19 @@ TEST_F(FailoverTest, SendsToASwitchInAnUnplannedPauseAreJudged) {
     EXPECT_EQ(verdicts.failover.longest, period_count * kPeriod);
     EXPECT_EQ(verdicts.failover.judged_fault_count, 1);
   }
+}
+
+// Heartbeats keep a transit switch in use for only 32 periods without a batch.
+TEST(KnownIssueTest, SendsToASwitchThatSendsOnlyHeartbeatsAreJudged) {
+  ScriptedRun run;
+  run.Start();
+  run.Stall("agg-0-0", 1000);
+  run.Advance(200, [&] {
+    run.GetService("agg-0-0").heartbeat_time.Set(run.now());
+    run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0");
+  });
+  const Outcome outcome = run.Finish().verdicts[Promise::kFailover].outcome;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kFail), "outcome");
 }
 
 TEST_F(FailoverTest, SilenceOfASwitchOnAnotherMachineIsJudgedByTheSendersClock) {
