@@ -2,41 +2,73 @@
 
 #include <netinet/ip.h>
 
+#include "base/random.h"
+#include "core/wire/flow_hash.h"
+
 namespace suvi {
 namespace {
 
-// The key of a flow is its hash. The others are above all hashes.
-uint64_t GetProtocolKey(const Packet& packet, bool is_for_fragments) {
-  return uint64_t{is_for_fragments ? 2U : 1U} << 32 | uint64_t{packet.source_port} << 8 |
+// The key of a flow is its hash. The orphans of a host port and protocol have a key above all
+// hashes, and so do its other packets.
+uint64_t GetProtocolKey(const Packet& packet, bool is_for_orphans) {
+  return uint64_t{is_for_orphans ? 2U : 1U} << 32 | uint64_t{packet.source_port} << 8 |
          packet.ip_packet()[offsetof(iphdr, protocol)];
 }
 
-// Visits the keys of the sets that `packet` belongs to.
-template <typename Visitor>
-void ForEachOwnKey(const Packet& packet, Visitor visit) {
-  visit(GetProtocolKey(packet, packet.is_fragment));
-  if (!packet.is_fragment) visit(packet.flow_hash);
-}
-
-// The keys of the sets that `packet` conflicts with: the fragments, and the whole packets.
-std::array<uint64_t, 2> GetConflictKeys(const Packet& packet) {
-  return {GetProtocolKey(packet, true),
-          packet.is_fragment ? GetProtocolKey(packet, false) : packet.flow_hash};
+// Covers what the fragments of one datagram share.
+uint64_t HashDatagram(Ipv4Packet fragment) {
+  const auto id = LoadInteger<uint16_t>(&fragment.bytes()[offsetof(iphdr, id)]);
+  return MixBits(MixBits(uint64_t{fragment.source()} << 32 | fragment.destination()) +
+                 (uint64_t{id} << 16 | uint64_t{fragment.protocol()} << 8 | fragment.dscp()));
 }
 
 }  // namespace
+
+ClassOrder::FragmentFlow ClassOrder::FindFragmentFlow(const Packet& fragment) {
+  const auto packet = Ipv4Packet::Parse(Bytes(fragment.ip_packet(), fragment.ip_size));
+  if (!packet) return {};
+  if (!HasPorts(packet->protocol())) return {fragment.flow_hash, !packet->is_later_fragment()};
+  const uint64_t id = HashDatagram(*packet);
+  OpenDatagram& datagram = open_datagrams_[id % open_datagrams_.size()];
+  if (!packet->is_later_fragment()) {
+    // As GetFlowKey reads the ports of a whole packet.
+    FlowKey key = GetFlowKey(*packet);
+    ByteReader reader(packet->payload());
+    key.source_port = reader.Read<uint16_t>();
+    key.destination_port = reader.Read<uint16_t>();
+    datagram = {id, reader.failed() ? std::nullopt : std::optional(HashFlow(key))};
+    return {datagram.flow_hash, /*is_first=*/true};
+  }
+  if (datagram.id != id) return {};
+  const auto flags = LoadInteger<uint16_t>(&packet->bytes()[offsetof(iphdr, frag_off)]);
+  return {(flags & IP_MF) != 0 ? datagram.flow_hash : std::exchange(datagram, {}).flow_hash};
+}
+
+ClassOrder::FragmentFlow ClassOrder::GetFlow(const Packet& packet) {
+  if (!packet.is_fragment) return {packet.flow_hash, /*is_first=*/true};
+  const auto [entry, is_new] = fragment_flows_.try_emplace(&packet);
+  if (is_new) entry->second = FindFragmentFlow(packet);
+  return entry->second;
+}
+
+template <typename Visitor>
+void ClassOrder::ForEachOwnKey(const Packet& packet, Visitor visit) {
+  const std::optional<uint32_t> flow_hash = GetFlow(packet).flow_hash;
+  visit(GetProtocolKey(packet, /*is_for_orphans=*/!flow_hash));
+  if (flow_hash) visit(*flow_hash);
+}
 
 ClassOrder::Entry* ClassOrder::FindEntry(uint64_t key) {
   const auto entry = entries_.find(key);
   return entry != entries_.end() ? &entry->second : nullptr;
 }
 
+// Only a packet's own flow can give it another class, so that no flow drags another along.
 TrafficClass ClassOrder::ChooseClass(const Packet& packet) {
-  const auto [fragment_key, whole_key] = GetConflictKeys(packet);
-  if (const Entry* fragments = FindEntry(fragment_key)) return fragments->last_class;
-  Entry* entry = FindEntry(whole_key);
+  const auto [flow_hash, is_first] = GetFlow(packet);
+  Entry* entry = flow_hash ? FindEntry(*flow_hash) : nullptr;
   if (entry == nullptr) return packet.traffic_class;
-  if (packet.is_fragment) return entry->last_class;
+  if (!is_first) return entry->last_class;
   if (entry->last_class != packet.traffic_class && entry->follower_count++ < kMaxFollowerCount) {
     return entry->last_class;
   }
@@ -45,8 +77,11 @@ TrafficClass ClassOrder::ChooseClass(const Packet& packet) {
 }
 
 bool ClassOrder::TryActivate(Packet* packet) {
+  const std::optional<uint32_t> flow_hash = GetFlow(*packet).flow_hash;
   bool must_wait = false;
-  for (const uint64_t key : GetConflictKeys(*packet)) {
+  for (const uint64_t key :
+       {GetProtocolKey(*packet, /*is_for_orphans=*/true),
+        flow_hash ? *flow_hash : GetProtocolKey(*packet, /*is_for_orphans=*/false)}) {
     Entry* entry = FindEntry(key);
     if (entry == nullptr) continue;
     PerClass<uint32_t> other_counts = entry->active_counts;
@@ -83,6 +118,7 @@ void ClassOrder::Deactivate(const Packet& packet) {
     has_changed_ |= std::exchange(entry.is_awaited, false);
     if (entry.empty()) entries_.erase(key);
   });
+  if (packet.is_fragment) fragment_flows_.erase(&packet);
 }
 
 void ClassOrder::RemoveWaitingCount(const Packet& packet) {
@@ -95,7 +131,8 @@ void ClassOrder::RemoveWaitingCount(const Packet& packet) {
 
 PacketQueue ClassOrder::TakeReadyPackets() {
   PacketQueue ready;
-  ExtractWaitingPackets([](const Packet& /*packet*/) { return true; }).Drain([&](Packet* packet) {
+  waiting_.ForEach([&](const Packet& packet) { RemoveWaitingCount(packet); });
+  std::exchange(waiting_, {}).Drain([&](Packet* packet) {
     if (TryActivate(packet)) ready.PushBack(packet);
   });
   has_changed_ = false;

@@ -1,5 +1,6 @@
 // Traffic classes between an ingress and an egress ToR, whose records the test delivers.
 #include <gmock/gmock.h>
+#include <netinet/ip.h>
 
 #include <numeric>
 
@@ -61,20 +62,45 @@ class ClassTest : public testing::Test {
     ingress().HandleRouteChange(1);
   }
 
-  // Packets are numbered from 1. A `flow_hash` of zero makes a fragment.
+  // Packets are numbered from 1. A `flow_hash` of zero makes a later fragment, of no known
+  // datagram.
   void SendPackets(TrafficClass traffic_class, uint32_t flow_hash, size_t count = 1) {
     for (; count > 0; --count) {
       std::vector<uint8_t> packet(1000);
       packet[0] = 0x45;
       packet[7] = flow_hash == 0 ? 1 : 0;
       packet[8] = 64;
-      StoreInteger<uint16_t>(&packet[4], ++packet_number_);
-      SetIpv4Size(packet.data(), packet.size());
-      source_.counters->accepted.Add();
-      ingress().AcceptPacket(0, Ipv4Packet::Parse(packet).value(), flow_hash, {1, 0},
-                             traffic_class);
+      packet[9] = IPPROTO_UDP;
+      AcceptPacket(packet, traffic_class, flow_hash);
     }
     ingress().Poll();
+  }
+
+  // Sends a UDP datagram in `fragment_count` packets.
+  void SendDatagram(TrafficClass traffic_class, uint16_t port, int fragment_count) {
+    const uint16_t id = packet_number_;
+    for (int index = 0; index < fragment_count; ++index) {
+      std::vector<uint8_t> bytes(1000);
+      bytes[0] = 0x45;
+      StoreInteger<uint16_t>(&bytes[4], id);
+      StoreInteger<uint16_t>(&bytes[6], (index + 1 < fragment_count ? IP_MF : 0) | index);
+      bytes[8] = 64;
+      bytes[9] = IPPROTO_UDP;
+      if (index == 0) StoreInteger<uint16_t>(&bytes[kMinIpv4HeaderSize], port);
+      AcceptPacket(bytes, traffic_class, std::nullopt);
+    }
+    ingress().Poll();
+  }
+
+  // Without a `flow_hash`, the packet has that of its header.
+  void AcceptPacket(std::vector<uint8_t>& bytes, TrafficClass traffic_class,
+                    std::optional<uint32_t> flow_hash) {
+    StoreInteger<uint16_t>(&bytes[kNumberOffset], ++packet_number_);
+    SetIpv4Size(bytes.data(), bytes.size());
+    source_.counters->accepted.Add();
+    const Ipv4Packet packet = Ipv4Packet::Parse(bytes).value();
+    ingress().AcceptPacket(0, packet, flow_hash.value_or(HashFlow(GetFlowKey(packet))), {1, 0},
+                           traffic_class);
   }
 
   // Passes the records of both ToRs, but loses those of the ingress ToR in `lost_classes`.
@@ -102,7 +128,7 @@ class ClassTest : public testing::Test {
     for (; max_count > 0; --max_count) {
       Packet* packet = egress().PopPacket(0);
       if (packet == nullptr) return;
-      numbers_.push_back(LoadInteger<uint16_t>(packet->ip_packet() + 4));
+      numbers_.push_back(LoadInteger<uint16_t>(packet->ip_packet() + kNumberOffset));
       classes_.push_back(packet->traffic_class);
       packet->SetOutputWithHeader(kLengthPrefixSize);
       const std::array frames = {egress().DescribeFrame(0, *packet)};
@@ -130,6 +156,7 @@ class ClassTest : public testing::Test {
     EXPECT_EQ(numbers_, expected);
   }
 
+  static constexpr size_t kNumberOffset = 100;
   static constexpr Duration kStep = std::chrono::milliseconds(1);
   static constexpr ClassSet kBulkSet = GetClassBit(kBulkClass);
 
@@ -202,7 +229,7 @@ TEST_F(ClassTest, FlowThatAlternatesBetweenClassesNeverWaits) {
   ExpectAllInOrder();
 }
 
-TEST_F(ClassTest, FragmentWaitsForAllClassesAndNothingPassesIt) {
+TEST_F(ClassTest, OrphanWaitsForAllClassesAndNothingPassesIt) {
   SendPackets(kBulkClass, 1);
   SendPackets(kTrainingClass, 2);
   SendPackets(kTrainingClass, 0);
@@ -210,6 +237,29 @@ TEST_F(ClassTest, FragmentWaitsForAllClassesAndNothingPassesIt) {
   RunFor(10 * kStep, kBulkSet);
   RunFor(100 * kStep);
   EXPECT_THAT(numbers_, ElementsAre(2, 1, 3, 4));
+}
+
+TEST_F(ClassTest, FragmentsShareNoClassAndNoWaitWithAnotherFlow) {
+  SendDatagram(kBulkClass, /*port=*/1, /*fragment_count=*/3);
+  SendDatagram(kControlClass, 2, 1);
+  SendDatagram(kBulkClass, 1, 3);
+  SendDatagram(kControlClass, 2, 2);
+  RunFor(10 * kStep, kBulkSet);
+  EXPECT_THAT(numbers_, ElementsAre(4, 8, 9));
+  RunFor(100 * kStep);
+  EXPECT_EQ(std::ranges::count(classes_, kBulkClass), 6);
+}
+
+TEST_F(ClassTest, FragmentsStayInOrderWithTheirFlowAndShareAClass) {
+  constexpr int kFragmentCount = 3;
+  SendDatagram(kBulkClass, 1, 1);
+  for (uint32_t count = 0; count <= ClassOrder::kMaxFollowerCount; ++count) {
+    SendDatagram(kTrainingClass, 1, kFragmentCount);
+  }
+  RunFor(10 * kStep, kBulkSet);
+  RunFor(200 * kStep);
+  ExpectAllInOrder();
+  EXPECT_EQ(std::ranges::count(classes_, kTrainingClass), kFragmentCount);
 }
 
 TEST_F(ClassTest, ChangeOfClassKeepsItsOrderAcrossARecovery) {
