@@ -41,9 +41,15 @@ void Ingress::FollowPrefixes() {
     std::ranges::copy(packets, std::back_inserter(all_packets));
   }
   BeginRecalls(pinned_destinations);
-  // As after a restart, later packets lie beyond the sequences that a seal covers.
-  for (const ChannelKey key : recalling_channels_)
-    GetDestination(key).identity.next_sequence += kSequenceWindow;
+  // As after a restart, later packets lie beyond the sequences that a seal covers. The skip counts
+  // from a stored sequence, or a restart could continue below a `base` that the egress ToR has.
+  for (const ChannelKey key : recalling_channels_) {
+    Destination& destination = GetDestination(key);
+    uint64_t& next_sequence = destination.identity.next_sequence;
+    destination.channel->ForEachSentPacket([&](const Packet& packet) {
+      next_sequence = std::max(next_sequence, packet.sequence + 1 + kSequenceWindow);
+    });
+  }
   for (const auto& [host, packets] : unsent_packets) PrependPackets(host, packets);
   for (const ChannelKey key : recalling_channels_) RequestAnswer(key);
   for (const HostLocation host : hosts)
