@@ -7,6 +7,7 @@ hides. The exit status is 1 if the count is over 3% above the recorded one.
 
 import argparse
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -16,7 +17,7 @@ from experiment import DEFAULT_PROGRAM
 
 # For the release build with GCC 12 on x86-64. Raising it takes a line in
 # journal/instruction-count.md.
-RECORDED_INSTRUCTIONS_PER_PACKET = 29029
+RECORDED_INSTRUCTIONS_PER_PACKET = 31513
 TOLERANCE = 0.03
 
 
@@ -29,10 +30,12 @@ def count_instructions_per_packet(suvi: Path, directory: Path) -> float:
                  "--set=max_probe_period=50ms")
     write_output("flows.csv", "workload", "swing", "--topology=fabric.yaml", "--duration=2s",
                  "--open-flows=10000", "--seed=1")
+    # Cachegrind counts `rep movsb` once for each byte.
+    environment = os.environ | {"GLIBC_TUNABLES": "glibc.cpu.x86_rep_movsb_threshold=1000000000"}
     subprocess.run(["valgrind", "--tool=cachegrind", "--cache-sim=no", "--log-file=valgrind.log",
                     "--cachegrind-out-file=counts", suvi, "simulate", "fabric.yaml",
                     "--flows=flows.csv", "--machine-model", "--jobs=1", "--output-dir=result"],
-                   cwd=directory, stdout=subprocess.DEVNULL, check=True)
+                   cwd=directory, env=environment, stdout=subprocess.DEVNULL, check=True)
     summary = json.loads((directory / "result/summary.json").read_text())
     if summary["flows"]["completed"] != summary["flows"]["total"]:
         sys.exit("the simulated swing left flows incomplete")

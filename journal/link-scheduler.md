@@ -49,3 +49,8 @@ A wire [computes serialization](exact-wires.md), and a link may send two batch i
 | **The finish time of the last record of each priority** | Chosen. A record finishes one transfer after that, or after its ready time. It also reserves in the link's one schedule, so later records pay for it, as they do for acknowledgments |
 
 The records that it passes keep their stamps, so for the length of the lead a wire can carry more than its rate. The network model has no lead, and does not use this rule.
+
+## What an unmarked workload pays
+
+With the scheduler, the class byte, the classifier and the hosts' classes, the simulated swing of `bench/instruction_count.py` took 30,077 instructions for each packet against 29,078, or 3.4% more. Real swings of 4 pods took 14.2 to 14.4 µs
+a packet, and 14.7 to 15.5 before, which is noise. With one class and no sparse flag, the order is that of the FIFO: the short step and the short flow above kept their times to six digits.

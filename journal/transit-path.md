@@ -34,6 +34,9 @@ The 4-core figures come from a machine that other builds shared. Equal runs ther
 | Those, gathered writes, and prefetches of the links' state | Two swings of 3 pods at once, without the arena | 18.5, 19.1, 19.1 | 18.1, 18.8, 18.9 | 1.7%, in each of three rounds |
 | One reservation of wire time for all acknowledgments of a send | Samples in `WireSchedule::Reserve` | 216 ns a packet | 144, in a run in which all of transit was 17% faster | About 0.3%. Removed again: it moves their time away from when they were ready |
 
+Six chunks lie on the heap, whose huge page is resident anyway. In a swing of 4 pods, anonymous RAM was then 261 MB in the ToRs against 256 without an arena, 74 against 64 in the aggregation switches, and equal in the spines. With three
+chunks it was 319 and 85. A run that lost 1.4 s to the hypervisor had 322 and 101; there is no such run without the arena.
+
 ## Wrong guesses
 
 - **That the copy was the cost.** Half of `Forwarder::Forward` was the prefetch of a cold buffer. The kernel now writes to that cold memory instead: its copy rose from 0.26 to 0.37 µs a packet, while 0.27 µs of user time went.

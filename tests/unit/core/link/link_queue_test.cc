@@ -227,7 +227,7 @@ TEST_F(LinkQueueTest, BackloggedClassesGetTheirMinimumSharesAndTheHighestTheRest
   for (TrafficClass index = kTrainingClass; index < kTrafficClassCount; ++index) {
     const size_t count = CountSent(&SentRecord::traffic_class, index);
     // A class may be owed one quantum of the scheduler.
-    EXPECT_NEAR(count, kTotalCount * kDefaultMinimumShares[index] / 100, 5);
+    EXPECT_NEAR(count, kTotalCount * kDefaultMinimumShares[index] / 100.0, 5);
     EXPECT_EQ(counters->links[0].classes[index].tx_bytes.Get(), count * kRecordSize);
   }
 }
