@@ -61,3 +61,19 @@ The core commits a frame by the port's one count of frames. So only one connecti
 ## Not solved
 A small UDP flow still waits behind the elephants of [its own class and destination](bugs/udp-flows-share-shaper-queue.md). The flow slots would permit a queue for sparse flows, but an elephant must leave that queue, and can do so only when it is empty there.
 A sender that is faster than the ToR's reads never is.
+
+## Results
+Seven hosts send CS1 and one AF41 to a host link of 50 Mbit/s: AF41 got 6.0 Mbit/s before, and now 45.5.
+
+Ceph 16 with 8 OSDs, etcd and a 4 MiB OpenMPI all-reduce shared hosts on 12 switches at 100 Mbit/s, while an OSD was rebuilt. These figures include the classes of links and ToRs.
+
+| Median step, s | No rebuild | Rebuild |
+|---|---|---|
+| Unmarked | 0.61 | 4.88 |
+| Ceph CS1, MPI AF41, etcd CS6 | 0.61 | 0.58 |
+| Unmarked, with the topology's rules for their ports; two rebuilds | 0.59 | 0.58, 0.58 |
+| One Linux router with HTB by DSCP, in an earlier measurement | 0.67 | 0.70 |
+
+The rebuild gets what the job leaves of the host's link, which was 98% full: Ceph reported 1.4 MB/s instead of 10.8.
+
+That run also found that `tc qdisc replace root handle 7:` failed in a host, because the device's own qdiscs had the handles from 1: on. They now begin at 5500:.

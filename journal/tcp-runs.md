@@ -23,3 +23,34 @@ A run takes at most 50 µs on the fabric's slowest link, as a piece of an elepha
 Between machines there is none by default: the loss of one of its 22 datagrams would lose it all.
 
 Only TCP from TAP ports makes runs. A stream host's frames are already cut, and a TAP device before Linux 6.2 takes no run of UDP in one write.
+
+## Results
+Real processes on four cores of a shared virtual machine whose other cores were saturated, so equal runs differ by up to 25%. Each row's two sides ran alternately, unless it has one run.
+
+| Gbit/s | Without | With |
+|---|---|---|
+| `tcp_throughput.py`: 0.4.0, and all of this; four runs | 3.2 to 3.8 | 5.6 to 6.9 |
+| `tap_forwarding.py`, one flow through one ToR on one core: the same; three runs | 3.8 to 4.1 | 6.9 to 7.5 |
+| Runs alone, by `max_run_packets=1`; one run against two | 3.6 | 5.9, 6.7 |
+| The [receive arena](transit-path.md) for runs; three runs | 6.6 to 6.9 | 5.8 to 7.5 |
+| Two runs in a datagram and in a piece of an elephant, with segments of 42 packets; four runs | 6.4 to 7.9 | 7.6 to 8.2 |
+| `host_mtu=9000` instead of runs; two runs | 4.5, 4.7 | 5.5, 6.0 |
+
+**Wrong guess:** that `gso_max_segs` of 42 is free, since it makes each segment two whole runs. The kernel then cuts every longer segment that the host forwards, as from a container, into single packets. It was taken out again, and the rest of that change was not measured alone.
+
+Beside four elephants at 1 Gbit/s, a ping took 1.6 to 5.7 ms with runs and 1.8 to 3.4 without, in five runs. With 5% loss on both paths, TCP kept 3.3 Gbit/s against 1.3.
+When both paths fell from 10 Gbit/s to 5 Mbit/s, a ping waited 9 s behind what was in flight, against 3.7 s without runs, and three times as many packets were sent again. Nothing was lost.
+
+## Why not twice 0.4.0, or 60% of a chain of relays
+Five minimal relays in a chain reach 22.5 Gbit/s on the same cores: 1.4 ns of CPU time for each byte. 60% of that allows 2.4 ns. At 6.9 Gbit/s:
+
+| Work | % of the cores | ns/byte |
+|---|---|---|
+| The switches' system calls: link sends 22, link receives 12, TAP writes 7, TAP reads 3 | 50 | 2.3 |
+| iperf3 | 8 | 0.4 |
+| Copies and checksums: into the port's file, and into custody | 9 | 0.4 |
+| Other user time | 17 | 0.8 |
+| Idle | 13 | 0.6 |
+
+So the kernel alone takes nearly twice the relays' whole time for the same four sockets, mostly in copies and in clearing pages. The likely cause, which was not measured, is the cache: a relay forwards one segment at once through one buffer,
+while a switch waits for the link's delay and its batch with megabytes in flight. A smaller `ingress_buffer` did not help (6.2 Gbit/s with 384 packets), nor did a `batch_interval` of 50 µs or 1 ms (6.4 and 7.4).

@@ -15,6 +15,8 @@ constexpr Duration kSignalInterval = std::chrono::milliseconds(25);
 constexpr size_t kMaxSlotOverhead = 6;
 // A full queue drops this fraction of its capacity at once, to pay for the search over all flows.
 constexpr size_t kOverflowDivisor = 64;
+// A class loses nothing to a higher one while it has at most this fraction of the capacity.
+constexpr size_t kProtectedSizeDivisor = 16;
 // Beyond this many flows, a new one has no priority, unless it is that of ARP. That bounds the
 // number of empty flows.
 constexpr size_t kMaxPriorityFlowCount = 1024;
@@ -430,13 +432,22 @@ void TapInputQueue::DropFromLargestFlows() {
   heap.reserve(flows_.size());
   // Hosts that both send and forward a flow can give it frames of two queues.
   const auto is_unpaused = [](Entry entry) { return entry->queue_index == kUnpausedQueue; };
+  PerClass<size_t> class_sizes{};
   for (const auto& [key, flow] : flows_) {
-    if (std::ranges::any_of(flow->entries, is_unpaused)) heap.push_back(flow);
+    if (std::ranges::none_of(flow->entries, is_unpaused)) continue;
+    heap.push_back(flow);
+    if (is_unpaused(flow->entries.front())) class_sizes[flow->traffic_class] += flow->byte_count;
+  }
+  for (TrafficClass victim_class = kTrafficClassCount; victim_class-- > 0;) {
+    if (class_sizes[victim_class] <= limits_.capacity / kProtectedSizeDivisor) continue;
+    std::erase_if(heap,
+                  [&](FlowList::iterator flow) { return flow->traffic_class != victim_class; });
+    break;
   }
   std::ranges::make_heap(heap, is_smaller);
   const size_t& backlog = backlogs_[kUnpausedQueue];
   const size_t kept_size = backlog - std::min(backlog, limits_.capacity / kOverflowDivisor + 1);
-  while (backlog > kept_size) {
+  while (backlog > kept_size && !heap.front()->entries.empty()) {
     std::ranges::pop_heap(heap, is_smaller);
     RemoveFirstEntry(*heap.back(), /*is_taken=*/false);
     ResumeIfEmpty(heap.back());

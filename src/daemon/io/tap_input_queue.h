@@ -43,8 +43,8 @@ struct RunPolicy {
 class TapInputQueue {
  public:
   struct Limits {
-    // Bytes, of kUnpausedQueue. Beyond it, the flows with the largest backlogs lose their oldest
-    // frames.
+    // Bytes, of kUnpausedQueue. Beyond it, the lowest class's flows with the largest backlogs lose
+    // their oldest frames.
     size_t capacity = 0;
     size_t quantum = 0;
     // As for TapFrameStore.

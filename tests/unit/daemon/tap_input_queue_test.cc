@@ -119,6 +119,17 @@ TEST_F(TapInputQueueTest, FlowsThatChangeTheirClassesStayInOrderWhileClassesPaus
   EXPECT_EQ(taken_counts, sent_counts);
 }
 
+TEST_F(TapInputQueueTest, OverflowDropsFromTheLowestClassAndLeavesItABacklog) {
+  for (int count = 0; count < 150; ++count) Push({.id = 1, .type_of_service = 34 << 2});
+  for (uint16_t port = 2; port < 500; ++port) {
+    Push({.port = port, .id = 2, .type_of_service = 8 << 2});
+  }
+  EXPECT_EQ(std::ranges::count(PopIds(), 1), 150);
+  for (int count = 0; count < 5; ++count) Push({.port = 2, .id = 2, .type_of_service = 8 << 2});
+  for (int count = 0; count < 500; ++count) Push({.id = 1, .type_of_service = 34 << 2});
+  EXPECT_EQ(std::ranges::count(PopIds(), 2), 5);
+}
+
 TEST_F(TapInputQueueTest, SmallBulkFramesLeaveSlotsToHigherClasses) {
   const size_t bulk_queue = kTcpQueue + GetQueueOffset(kBulkClass);
   const Frame frame = BuildFrame({.payload_size = 0, .type_of_service = 8 << 2});
