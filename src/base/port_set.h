@@ -117,7 +117,7 @@ inline bool operator==(const PortSet& first, const PortSet& second) {
 class CompactPortSet {
  public:
   CompactPortSet() = default;
-  CompactPortSet(const PortSet& ports) { *this = ports; }
+  CompactPortSet(const PortSet& ports) { *this = ports; }  // NOLINT(google-explicit-constructor)
   CompactPortSet(const CompactPortSet& other) { *this = other.Expand(); }
   CompactPortSet& operator=(const CompactPortSet& other) {
     if (this != &other) *this = other.Expand();
@@ -143,7 +143,7 @@ class CompactPortSet {
     }
     return PortSet(word_);
   }
-  operator PortSet() const { return Expand(); }
+  operator PortSet() const { return Expand(); }  // NOLINT(google-explicit-constructor)
 
   [[nodiscard]] uint64_t bits() const { return Expand().bits(); }
   [[nodiscard]] bool empty() const { return Expand().empty(); }
