@@ -3,14 +3,15 @@
 
 #include <set>
 
+#include "management/launch/apply/config_files.h"
 #include "management/launch/maintenance/transaction.h"
 
 namespace suvi {
 
-// Offers each of `configs` to its local switch, all in parallel. Returns the ids of the switches
+// Offers each of `files` to its local switch, all in parallel. Returns the ids of the switches
 // that have taken theirs. The others are unchanged: they are dead, or need a new process for it.
 // Throws OperationError, once all have answered or timed out, if one has not.
 std::set<SwitchId> UpdateRunningSwitches(Transaction& transaction,
-                                         std::span<const SwitchConfig* const> configs);
+                                         std::span<const ConfigFile* const> files);
 
 }  // namespace suvi

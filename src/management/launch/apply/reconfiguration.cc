@@ -33,23 +33,24 @@ Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
   RequireCompatibleKeys({running.key, running.second_key}, keys_);
   if (keys_ != FabricKeys{running.key, running.second_key})
     change_.differences.emplace_back("~ key_file");
-  if (rollout_.configs().empty()) {
+  if (rollout_.files().empty()) {
     throw OperationError(
         fmt::format("the file leaves no switch on machine {}; stop it with `suvi down`",
                     FormatIpv4Address(address)));
   }
-  for (const SwitchConfig& config : rollout_.configs()) {
-    if (!rollout_.IsOutdated(config)) continue;
-    RequireUnpaused(fabric_.directory(), config.name);
+  for (const ConfigFile& next : rollout_.files()) {
+    if (!rollout_.IsOutdated(next)) continue;
+    RequireUnpaused(fabric_.directory(), next.config.name);
     ++outdated_switch_count_;
   }
+  const bool has_new_switch = std::ranges::any_of(rollout_.files(), [&](const ConfigFile& next) {
+    return !fabric_.FindLocalSwitch(next.config.label);
+  });
   PrepareHandovers(
       transaction, fabric_.local_switches(),
       CountRequiredDescriptors(change_.target, SelectLocalSwitches(change_.target, address)),
-      std::ranges::any_of(rollout_.configs(), [&](const SwitchConfig& config) {
-        return !fabric_.FindLocalSwitch(config.label);
-      }));
-  RequireFreeEndpoints();
+      has_new_switch);
+  if (has_new_switch) RequireFreeEndpoints();
   RequireUnusedHosts();
   WaitForUnusedRemoteRacks();
   rollout_.RequireRemainingPaths(fabric_);
@@ -57,9 +58,8 @@ Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
 }
 
 size_t Reconfiguration::CountNewProcesses() const {
-  return std::ranges::count_if(rollout_.configs(), [&](const SwitchConfig& config) {
-    return rollout_.NeedsNewProcess(config);
-  });
+  return std::ranges::count_if(
+      rollout_.files(), [&](const ConfigFile& file) { return rollout_.NeedsNewProcess(file); });
 }
 
 void Reconfiguration::RequireFreeEndpoints() const {
@@ -68,7 +68,7 @@ void Reconfiguration::RequireFreeEndpoints() const {
   std::set<uint16_t> own_ports;
   for (const SwitchConfig& config : ListRunningConfigs(fabric_))
     own_ports.insert(config.endpoint.port);
-  for (const SwitchConfig& config : rollout_.configs()) {
+  for (const auto& [text, config] : rollout_.files()) {
     if (fabric_.FindLocalSwitch(config.label) || own_ports.contains(config.endpoint.port)) {
       continue;
     }

@@ -101,10 +101,13 @@ Rollout::Rollout(Transaction& transaction, Topology target, Topology file, const
       revision_(undone == nullptr ? ChooseRevision(fabric(), target_) : ReadRevision(fabric())) {
   const SwitchConfig running = ReadFirstConfig(fabric());
   if (undone_ == nullptr) RecordMoves(fabric().topology(), revision_.generation, target_);
-  configs_ = MakeSwitchConfigs(target_, keys[0], keys[1]);
-  std::erase_if(configs_, [&](const SwitchConfig& config) {
+  std::vector<SwitchConfig> configs = MakeSwitchConfigs(target_, keys[0], keys[1]);
+  std::erase_if(configs, [&](const SwitchConfig& config) {
     return config.endpoint.address != running.endpoint.address;
   });
+  files_ = FormatConfigFiles(std::move(configs));
+  running_files_ =
+      undone_ != nullptr ? undone_->running_files_ : std::make_shared<ConfigFileReader>(fabric());
   if (undone_ == nullptr) return;
   for (const SwitchId id : fabric().local_switches()) {
     previous_neighbors_[id] = ListUpNeighbors(fabric(), id);
@@ -115,14 +118,14 @@ bool Rollout::IsTargetStored() const {
   return FormatTopologyJson(target_) == FormatTopologyJson(fabric().topology());
 }
 
-bool Rollout::NeedsNewProcess(const SwitchConfig& config) const {
-  return IsOutdated(config) && !DiffersOnlyInLiveFields(ReadConfig(fabric(), config.name), config);
+bool Rollout::NeedsNewProcess(const ConfigFile& file) const {
+  return IsOutdated(file) &&
+         !DiffersOnlyInLiveFields(running_files_->ReadFile(file.config.name).config, file.config);
 }
 
-bool Rollout::IsOutdated(const SwitchConfig& config) const {
-  return fabric().FindLocalSwitch(config.label) &&
-         ReadTextFile(fabric().directory() / GetConfigFileName(config.name)) !=
-             FormatSwitchConfigJson(config);
+bool Rollout::IsOutdated(const ConfigFile& file) const {
+  return fabric().FindLocalSwitch(file.config.label) &&
+         running_files_->ReadFile(file.config.name).text != file.text;
 }
 
 // A new link carries nothing until both its machines have applied the file, so it does not count.
@@ -152,7 +155,8 @@ std::vector<HostIndex> Rollout::ListUnfinishedTapHosts() const {
   if (undone_ != nullptr || hosts.empty()) return hosts;
   size_t finished_host_count = SIZE_MAX;
   for (const SwitchId id : fabric().local_switches()) {
-    const SwitchConfig config = ReadConfig(fabric(), fabric().topology().switches[id].name);
+    const SwitchConfig& config =
+        running_files_->ReadFile(fabric().topology().switches[id].name).config;
     finished_host_count = std::min(finished_host_count, config.addresses.host_count());
   }
   std::erase_if(hosts, [&](HostIndex host) { return host < finished_host_count; });
@@ -161,30 +165,30 @@ std::vector<HostIndex> Rollout::ListUnfinishedTapHosts() const {
 
 size_t Rollout::EstimateTemporarySize() const {
   size_t config_size = 0;
-  for (const SwitchConfig& config : configs_) {
-    config_size = std::max(config_size, FormatSwitchConfigJson(config).size());
-  }
+  for (const ConfigFile& file : files_) config_size = std::max(config_size, file.text.size());
   // The manifest has both topologies, with their quotation marks escaped.
   return 2 * (FormatTopologyJson(target_).size() + FormatTopologyJson(file_).size()) + config_size +
          kSmallFilesSize;
 }
 
 size_t Rollout::EstimateGrowth() const {
-  const auto get_size = [](const SwitchConfig& config) {
+  const auto get_size = [](const ConfigFile& file) {
+    const SwitchConfig& config = file.config;
     const size_t port_count = config.host_ports.size();
     const size_t delivery_log_size = config.addresses.rack_count() * port_count * sizeof(RawRecord);
-    return SharedState::GetSize(config) + FormatSwitchConfigJson(config).size() + kSmallFilesSize +
+    return SharedState::GetSize(config) + file.text.size() + kSmallFilesSize +
            (config.is_tor() ? (port_count + 1) * kInitialFileSize + delivery_log_size : 0);
   };
   size_t growth = 0;
-  for (const SwitchConfig& config : configs_) {
-    std::optional<SwitchConfig> previous;
-    if (fabric().FindLocalSwitch(config.label)) previous = ReadConfig(fabric(), config.name);
-    const size_t size = get_size(config);
-    growth += size - std::min(size, previous ? get_size(*previous) : 0);
+  for (const ConfigFile& file : files_) {
+    const SwitchConfig& config = file.config;
+    const ConfigFile* previous =
+        fabric().FindLocalSwitch(config.label) ? &running_files_->ReadFile(config.name) : nullptr;
+    const size_t size = get_size(file);
+    growth += size - std::min(size, previous != nullptr ? get_size(*previous) : 0);
     // The delivery log grows by whole chunks.
-    const bool has_new_host =
-        !previous || config.addresses.host_count() > previous->addresses.host_count();
+    const bool has_new_host = previous == nullptr || config.addresses.host_count() >
+                                                         previous->config.addresses.host_count();
     if (config.is_tor() && has_new_host) growth += kChunkSize;
   }
   return growth;
@@ -232,15 +236,15 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     if (!has_started) throw OperationError(name + " did not start");
     on_progress(name, "started");
   }
-  for (const SwitchConfig& config : configs_) {
+  for (const auto& [text, config] : files_) {
     if (config.is_tor())
-      BeginPrefixMove(fabric(), ReadConfig(fabric(), config.name), target_.addresses);
+      BeginPrefixMove(fabric(), running_files_->ReadFile(config.name).config, target_.addresses);
   }
   ReplacementTimes replacement_times;
-  const std::vector<const SwitchConfig*> outdated_configs = UpdateSwitchesInPlace(on_progress);
+  const std::vector<const ConfigFile*> outdated_files = UpdateSwitchesInPlace(on_progress);
   // ToRs come last, so that a new rack is reachable when they begin to accept packets for it.
-  for (size_t index = outdated_configs.size(); index-- > 0;) {
-    const SwitchConfig& config = *outdated_configs[index];
+  for (size_t index = outdated_files.size(); index-- > 0;) {
+    const SwitchConfig& config = outdated_files[index]->config;
     ReconfigureSwitch(config);
     on_progress(config.name, "reconfigured");
     if (undone_ == nullptr && replaced_names_.contains(config.name))
@@ -249,8 +253,8 @@ void Rollout::Run(const ProgressHandler& on_progress) {
   }
   transaction_.ClearDrainChecks();
   if (HasMovingPrefixes(fabric())) {
-    transaction_.SleepFor(kReplyPeriods * configs_.front().probe_period() +
-                          configs_.front().round_trip);
+    transaction_.SleepFor(kReplyPeriods * files_.front().config.probe_period() +
+                          files_.front().config.round_trip);
     EndPrefixMoves(fabric());
   }
   if (!are_namespaces_complete) {
@@ -292,10 +296,11 @@ void Rollout::DrainUnfinishedLinks() {
 }
 
 const SwitchConfig* Rollout::FindNextConfig(const SwitchConfig& running) const {
-  const auto next = std::ranges::find(configs_, running.name, &SwitchConfig::name);
-  const bool is_same_switch = next != configs_.end() && next->label == running.label &&
-                              next->endpoint.port == running.endpoint.port;
-  return is_same_switch ? &*next : nullptr;
+  const auto next = std::ranges::find_if(files_, [&](const ConfigFile& file) {
+    return file.config.label == running.label && file.config.name == running.name &&
+           file.config.endpoint.port == running.endpoint.port;
+  });
+  return next != files_.end() ? &next->config : nullptr;
 }
 
 void Rollout::WaitForRemovedHosts() {
@@ -303,7 +308,7 @@ void Rollout::WaitForRemovedHosts() {
   for (const std::string& name : SwitchProcess::ListNames(directory)) {
     const SwitchProcess process(directory, name);
     if (!process.IsAlive() && CountStoredPackets(directory, name, 0) == 0) continue;
-    const SwitchConfig config = ReadConfig(fabric(), name);
+    const SwitchConfig& config = running_files_->ReadFile(name).config;
     const SwitchConfig* next = FindNextConfig(config);
     const size_t kept_port_count = next != nullptr ? next->host_ports.size() : 0;
     if (kept_port_count < config.host_ports.size()) {
@@ -321,7 +326,7 @@ void Rollout::RemoveUnlistedSwitches(const ProgressHandler& on_progress) const {
   for (const std::string& name : std::vector(names)) {
     const bool is_alive = SwitchProcess(directory, name).IsAlive();
     if (!is_alive && CountStoredPackets(directory, name, 0) == 0) continue;
-    const SwitchConfig config = ReadConfig(fabric(), name);
+    const SwitchConfig& config = running_files_->ReadFile(name).config;
     if (FindNextConfig(config) != nullptr) {
       std::erase(names, name);
     } else if (!is_alive) {
@@ -350,7 +355,10 @@ Duration Rollout::StoreTarget() {
   const Duration settle_time =
       LeaseLinkDrains(transaction_, fabric(), ListMissingLinks(fabric().topology(), target_));
   const Fabric& previous = fabric();
-  transaction_.SetFabric(previous.StoreTopology(target_, file_, configs_));
+  std::vector<SwitchConfig> configs;
+  configs.reserve(files_.size());
+  for (const ConfigFile& file : files_) configs.push_back(file.config);
+  transaction_.SetFabric(previous.StoreTopology(target_, file_, configs));
   PublishChange(previous);
   PublishChange(fabric());
   return settle_time;
@@ -378,17 +386,16 @@ void Rollout::DrainMovedSwitches() {
   if (!links.empty()) transaction_.SleepFor(LeaseLinkDrains(transaction_, fabric(), links));
 }
 
-std::vector<const SwitchConfig*> Rollout::UpdateSwitchesInPlace(
-    const ProgressHandler& on_progress) {
-  std::vector<const SwitchConfig*> outdated_configs;
-  for (const SwitchConfig& config : configs_) {
-    if (IsOutdated(config)) outdated_configs.push_back(&config);
+std::vector<const ConfigFile*> Rollout::UpdateSwitchesInPlace(const ProgressHandler& on_progress) {
+  std::vector<const ConfigFile*> outdated_files;
+  for (const ConfigFile& file : files_) {
+    if (IsOutdated(file)) outdated_files.push_back(&file);
   }
-  const std::set<SwitchId> updated_ids = UpdateRunningSwitches(transaction_, outdated_configs);
+  const std::set<SwitchId> updated_ids = UpdateRunningSwitches(transaction_, outdated_files);
   for (const SwitchId id : updated_ids) on_progress(target_.switches[id].name, "updated");
-  std::erase_if(outdated_configs,
-                [&](const SwitchConfig* config) { return updated_ids.contains(config->id); });
-  return outdated_configs;
+  std::erase_if(outdated_files,
+                [&](const ConfigFile* file) { return updated_ids.contains(file->config.id); });
+  return outdated_files;
 }
 
 void Rollout::ReconfigureSwitch(const SwitchConfig& config) {

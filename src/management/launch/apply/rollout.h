@@ -5,8 +5,10 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 
+#include "management/launch/apply/config_files.h"
 #include "management/launch/maintenance/transaction.h"
 #include "management/topology/fabric_key.h"
 
@@ -25,14 +27,14 @@ class Rollout {
           bool is_forced, const Rollout* undone = nullptr);
 
   // Of the target's local switches.
-  [[nodiscard]] const std::vector<SwitchConfig>& configs() const { return configs_; }
+  [[nodiscard]] const std::vector<ConfigFile>& files() const { return files_; }
   // What the machine has after Run.
   [[nodiscard]] TopologyRevision revision() const { return revision_; }
   [[nodiscard]] bool IsTargetStored() const;
-  // Whether the stored topology has the switch, and it runs another configuration than `config`.
-  [[nodiscard]] bool IsOutdated(const SwitchConfig& config) const;
+  // Whether the stored topology has the switch, and it runs another configuration than `file`.
+  [[nodiscard]] bool IsOutdated(const ConfigFile& file) const;
   // If not, the switch itself may still ask for one.
-  [[nodiscard]] bool NeedsNewProcess(const SwitchConfig& config) const;
+  [[nodiscard]] bool NeedsNewProcess(const ConfigFile& file) const;
   // Throws OperationError if the target lacks the last path between two racks of `previous`.
   void RequireRemainingPaths(const Fabric& previous) const;
   // Returns the TAP hosts that the target lacks, and that an unfinished rollout has added. Only
@@ -70,7 +72,7 @@ class Rollout {
   // Waits until the traffic has left the local links of the running switches that the target moves.
   void DrainMovedSwitches();
   // Returns the switches that still are outdated.
-  std::vector<const SwitchConfig*> UpdateSwitchesInPlace(const ProgressHandler& on_progress);
+  std::vector<const ConfigFile*> UpdateSwitchesInPlace(const ProgressHandler& on_progress);
   void ReconfigureSwitch(const SwitchConfig& config);
   void WaitForRestoredLinks();
 
@@ -80,7 +82,9 @@ class Rollout {
   bool is_forced_;
   const Rollout* undone_;
   TopologyRevision revision_;
-  std::vector<SwitchConfig> configs_;
+  std::vector<ConfigFile> files_;
+  // A rollback shares that of `undone_`.
+  std::shared_ptr<ConfigFileReader> running_files_;
   // The switches on which this rollout has started a new process.
   std::set<std::string> replaced_names_;
   // Only for a rollback: the links that were up before `undone_` ran.
