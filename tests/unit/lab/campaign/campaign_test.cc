@@ -37,6 +37,16 @@ TEST(MovesCampaignTest, FindsNoViolation) {
   EXPECT_GT(totals.received_count, totals.sent_count / 4);
 }
 
+// A move, its rollback and the move again leave the ends of a link in different sessions.
+TEST(MovesCampaignTest, LinkRecoversFromARepeatedMove) {
+  for (const uint64_t seed :
+       {7'002'282, 7'003'771, 7'004'381, 7'004'500, 7'004'721, 7'004'767, 7'006'185, 7'006'625}) {
+    const CampaignTotals totals =
+        RunCampaign({.first_seed = seed, .seed_count = 1, .variant = ScenarioVariant::kMoves});
+    EXPECT_EQ(totals.failure_count, 0) << "seed " << seed;
+  }
+}
+
 TEST(LateBatchesCampaignTest, FindsNoViolation) {
   const CampaignTotals totals = RunCampaign({.seed_count = kSeedsPerTest,
                                              .variant = ScenarioVariant::kLateBatches,
