@@ -1,0 +1,50 @@
+# Moving a switch to another machine
+
+## The problem
+
+A switch's address was part of its identity, so a dead machine could be replaced only by one with the same address. If the old machine was merely paused or partitioned, two instances of one switch ran, and nothing said which one was current.
+
+## Which instance is current
+
+| Option | Result |
+|---|---|
+| The newer process | A stale machine that reboots wins |
+| The instance with the higher generation of its file | A spare that starts with `up` has generation 0, and a machine that applies an unrelated file would outrank it |
+| A lease from the neighbors | Needs a timeout, during which nothing can move |
+| **The generation of the move, which the machines that apply it record** | Chosen |
+
+`apply` stores that generation with the switch's new address. Neighbors flood the pair, and the new instance adopts it. It is the upper half of the sequence of the switch's map entries, so no entry of the old instance can displace one of the new.
+
+- **A move counts once `apply` publishes its revision.** A rollback before that has fenced nothing.
+- **A fenced switch keeps its sessions** and reports its links as removed. A spare that learns of an earlier move first is unfenced by the later one over the same links.
+- **A neighbor answers the old address with a move notice.** The notice echoes the hello's nonce, so a replay cannot fence a later instance at that address.
+- **A ToR refuses packets of an incarnation from before the move,** which can still be in transit or in custody.
+- **The link terms no longer contain the racks of each machine.** That check kept links down between machines that had and had not applied a move.
+
+## Bugs that the tests found
+
+| Found by | Bug | Fix |
+|---|---|---|
+| A unit test | Two instances with different neighbors stalled packets | An isolated switch removes all its links |
+| `--variant moves`, seed 525 | A session without an echo never expires, so its switch sent no hello and got no notice | It sends hellos once the link is removed |
+| `--variant moves`, 8 of 7,465 seeds | After a move, its rollback and the move again, the ends of a link were confirmed in different sessions. The link stayed down until `hold_timeout` | A new endpoint ends the port's session |
+
+## Two keys
+
+A switch sends under the first key and accepts either. Rotation is three files: `[old, new]`, `[new, old]`, `new`. The ends of a link can then send under different keys, so the session tag is derived without a key.
+
+## Measurements
+
+`bench/operate_machines.py`, one run on a loaded machine: network namespaces, MTU 1500, a key, 70% of 5 Mbit/s, P = 20 ms. No packet was lost, repeated or reordered. The replaced pod's machine returned during the change and was fenced.
+
+| Procedure | Healthy after the last `apply` | Longest gap between surviving hosts |
+|---|---|---|
+| Replace a pod's machine | 0.14 s | 1.5 P |
+| Add a machine | 0.15 s | 2.5 P |
+| Empty a machine | 0.10 s | 1.3 P |
+| Replace the spines' machine | 0.10 s | 7.9 P |
+| Rotate the key | 0.08 s | 8.4 P |
+
+## Limits
+
+A fenced ToR still delivers between its own hosts. A replaced machine needs `suvi down` before it gets switches again.
