@@ -165,8 +165,15 @@ void WaitRecorder::RecordSend(PortIndex port, const Packet& packet) {
 void WaitRecorder::ReportLinkWaits(PortIndex port, const Packet& packet, TimePoint end) {
   const RoutedRecord record(packet.output());
   const LinkState& link = links_[port];
-  reporter_->ReportRecordWait(WaitKind::kLinkQueue, record,
-                              std::max(packet.queue_time, packet.ready_time), end, port);
+  TimePoint begin = std::max(packet.queue_time, packet.ready_time);
+  // The link was not the cause while the switch itself was late.
+  const TimePoint due_time = std::max(begin, state_.service().due_time.Get());
+  if (now_ - due_time > kLongWaitFactor * config_.batch_interval()) {
+    reporter_->ReportRecordWait(WaitKind::kLinkQueue, record, begin, due_time, port);
+    reporter_->ReportRecordWait(WaitKind::kSwitch, record, due_time, now_);
+    begin = now_;
+  }
+  reporter_->ReportRecordWait(WaitKind::kLinkQueue, record, begin, end, port);
   reporter_->ReportRecordWait(WaitKind::kLinkDelay, record, end, end + GetAddedDelay(port), port);
   reporter_->ReportRecordWait(WaitKind::kUnderlay, record, end, end + link.underlay_delay, port);
 }
