@@ -67,6 +67,19 @@ Classes on the links and in the traffic hosts alone had gained nothing: the wors
 A stream port reads two batch intervals ahead of its link, so each exchange began behind that much storage traffic. A frame now finishes one transfer after the last of its class or a higher one, as [on a wire](link-scheduler.md#wires-that-stamp-ahead), and later frames pay for it.
 A separate read limit for each class would starve the low ones, since a saturated high class would keep their limit in the future for good.
 
+Later changes to the balancer made the job alone faster, and so the ratio worse. On new seeds, as the range of three:
+
+| | Step alone | Median step | Worst step | RPC p99 | End of all work |
+|---|---|---|---|---|---|
+| Simulated, network model | 309 ms | 1.095 to 1.113 | 1.10 to 1.18 | 1.06 to 1.11 | 0.89 to 0.91 |
+| The same with exchanges three times as large, one seed | 831 ms | 1.045 | 1.05 | 1.06 | 0.92 |
+| Simulated, machine model | 379 ms | 1.115 to 1.128 | 1.13 to 1.17 | 1.03 to 1.05 | 0.83 to 0.88 |
+| Real, 32 cores, twice as large, before passing the read-ahead | 702 ms | 1.10 to 1.18 | 1.27 to 1.30 | 0.87 to 1.36 | 0.84 to 0.87 |
+| Real, with that | 725 ms | 1.10 to 1.14 | 1.19 to 1.26 | 0.69 to 1.13 | 0.85 to 0.88 |
+
+The target for the median step is 1.10, and is missed. In the network model a step loses 33 ms, and 37 ms with three times the bytes, so the loss is a latency of each dependent exchange and no share of the rate. The likely cause is the bulk packet that each link
+is already sending: on average 60 µs at each of six links, and again for the notice. That was not measured by itself, nor was the larger loss of real processes.
+
 ## Cost
 
 Unmarked traffic takes 712 more instructions for each packet of the simulated swing (30,485 to 31,197, or 2.3%), spread over 30 functions. Keeping the allocation of a class's tables out of line saved only 31, and was dropped. Twelve unmarked training steps took exactly as long as before.

@@ -47,11 +47,11 @@ TrafficClass ClassPlan::ClassifyFrame(Bytes frame) const {
 }
 
 uint8_t ParseDscp(std::string_view text) {
-  static const std::map<std::string, uint8_t> kNames = ListDscpNames();
+  static const std::map<std::string, uint8_t> values_by_name = ListDscpNames();
   const std::string name = ToLower(Trim(text));
   if (name.empty() || name.front() < 'a') return ParseInteger(text, 0, kDscpCount - 1);
-  const auto entry = kNames.find(name);
-  if (entry == kNames.end()) {
+  const auto entry = values_by_name.find(name);
+  if (entry == values_by_name.end()) {
     throw InputError(
         fmt::format("expected a DSCP value from 0 to 63 or a name such as CS1, AF41 or EF, got {}",
                     Quote(text)));

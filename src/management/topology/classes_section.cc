@@ -38,12 +38,12 @@ void MergeRanges(std::vector<ValueRange<Value>>& ranges) {
 }
 
 uint8_t ParseProtocol(std::string_view text) {
-  static const std::map<std::string, uint8_t> kNames = {
+  static const std::map<std::string, uint8_t> values_by_name = {
       {"icmp", IPPROTO_ICMP}, {"tcp", IPPROTO_TCP}, {"udp", IPPROTO_UDP}, {"sctp", IPPROTO_SCTP}};
   const std::string name = ToLower(Trim(text));
   if (name.empty() || name.front() < 'a') return ParseInteger(text, 1, UINT8_MAX);
-  const auto entry = kNames.find(name);
-  if (entry == kNames.end()) {
+  const auto entry = values_by_name.find(name);
+  if (entry == values_by_name.end()) {
     throw InputError(
         fmt::format("expected tcp, udp, sctp, icmp or a protocol number, got {}", Quote(text)));
   }

@@ -120,8 +120,8 @@ TEST(ClassesSectionTest, InvalidEntryIsRefusedWithItsCause) {
            {"bulk: {match: {ports: 9-8}}", "65535"},
            {"bulk: {match: {protocol: icmp, ports: 1}}", "icmp has no ports"},
            {"bulk: {match: {ports: [" + ports + "]}}", "at most 512 ranges"}}) {
-    EXPECT_THAT([&] { ParseAfterClos("classes: {" + text + "}"); }, ThrowsInputError(cause))
-        << text;
+    const std::string section = "classes: {" + text + "}";
+    EXPECT_THAT([&] { ParseAfterClos(section); }, ThrowsInputError(cause)) << text;
   }
 }
 
