@@ -347,8 +347,10 @@ def measure_short_step_faults(trial: Trial) -> Iterator[Figure]:
 def measure_training(trial: Trial) -> Iterator[Figure]:
     """Steps of dependent exchanges, marked as training and unmarked, against `spray`."""
     testbed = trial.testbed
-    for shape in ("--tp=2 --pp=2 --ep=4 --size=30KB", "--tp=4 --pp=4 --size=120KB",
-                  "--tp=2 --pp=4 --ep=2 --size=400KB"):
+    shapes = ["--tp=2 --pp=2 --ep=2 --size=30KB"]
+    if testbed.host_count >= 16:
+        shapes += ["--tp=4 --pp=4 --size=120KB", "--tp=2 --pp=4 --ep=2 --size=400KB"]
+    for shape in shapes:
         text = testbed.run_suvi("workload", "training", f"--topology={testbed.topology_path}",
                                 "--steps=3", f"--seed={trial.seed}", *shape.split())
         flows: list[FlowRow] = list(csv.DictReader(io.StringIO(text)))

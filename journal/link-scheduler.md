@@ -11,7 +11,7 @@ proportion to the transit bytes imitated fair turns, and gave a transit sender [
 |---|---|
 | 1 | Probes, then acknowledgments |
 | 2 | Classes: strict priority with minimum shares (`ClassScheduler`). A record of a backlog counts as one class lower |
-| 3 | Within a class, sparse records first, up to 32 for each other one |
+| 3 | Within a class, sparse records first: 32 at once, and then [one for each other one](pod-turns.md#short-flowlets) |
 | 4 | Then order of arrival. Only on a ToR's link with transit data: start-time fair queuing over channels, in which the ToR's own are one flow with the weight of their number |
 
 Each class has its own delay signal, overflow signal and discard timeout. The classes share `transit_buffer`, so memory does not rise. When it is full, the lowest class that has over a sixteenth

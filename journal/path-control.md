@@ -28,8 +28,10 @@ A switch's own estimate is that of its fastest link. A rack's first answer repla
 
 ## Loss timers
 
-The reorder window starts at half the path's round trip without queues, and one spike can raise it to four round trips. P remains only in upper bounds, which the failover promise needs. Spikes of over about 50 round trips no longer widen it:
-resending the one round trip of packets that they hold up is faster than waiting. A late switch still causes no storm, because its lateness is part of the measured round trip, and marked reports delay retransmissions by 5 P as before.
+The reorder window starts at half the path's round trip without queues, and one spike can raise it to four round trips. P remains only in upper bounds, which the failover promise needs. From that start, a window decayed between spikes of 50 round trips
+and never outlasted them, so in a series it now grows from its size in the previous spike. A late switch still causes no storm, because its lateness is part of the measured round trip, and marked reports delay retransmissions by 5 P as before.
+
+The longest pacing pause first became 128 round trips instead of 100 P. Where the round trip is longer than P, that stopped an overloaded flow for 346 P, so it is now 100 of the shorter of the two.
 
 A prototype measured the parts on the fat tree with a cut, and on `small` with a spine killed in a step of 42.5 ms (median and worst of 20 seeds):
 
@@ -82,10 +84,11 @@ Four pods at 80% load, with 10 Mbit/s links and 10 ms probes. Two of eight spine
 
 The second column includes turns for each pod and the priority of short flowlets, which are the gain in the first row. Two causes made a gray machine worse than a dead one:
 
-- Each return was trusted after 3 P, so each pause took a full share of the packets. It was also found late, since every outage widens the margin of the next. A link that fails twice within 32 P is now *flapping*: degraded, and as if full, for twice its last uptime and 10 P.
+- Each return was trusted after 3 P, so each pause took a full share of the packets. It was also found late, since every outage widens the margin of the next. A link that was up for under 32 P, and then down for longer, is now *flapping*: degraded, and as if full, for twice its last uptime and 10 P.
 - A degraded hop got its whole share once the others averaged 78%. It is now a slow hop, and gets only what would raise them above 84%.
 
 The first version also took a switch that runs only for instants as flapping. With all spines like that, 4 of 12 seeds had a gap of three pauses instead of 1 of 12.
+It also counted any two outages within 32 P, which a link that loses 25% has by chance, and that broke the balance promise.
 
 A lossy link cannot be left altogether: the balance promise requires it once the others pass 90%, which they do in the last row.
 

@@ -57,3 +57,21 @@ The training class is cut from its second packet, and every class learns for its
 
 The ingress ToR marks the records of a flowlet that is still whole as *sparse*, and links send those first within their class. A record that has waited at the ToR for a round trip is not marked: a congested channel's window leaves gaps in its flows, which makes them look short.
 Without that condition, a prototype starved a transit sender, and an incast resent 3.3%.
+
+An incast of 32 on the fat tree still resent much, because a sparse record passed its channel's earlier copies, which then looked lost:
+
+| Each on top of the last | Resent |
+|---|---|
+| As above | 9.4% |
+| The wait counts from the round trip without queues | 8.6% |
+| While reports show a long queue, their round trip applies to the loss timer (not kept: the next row needs no help, and it delays real losses) | 2.6% |
+| **A flowlet whose first packet has an unresolved predecessor is not sparse** | 0 |
+
+Each packet of a slow flow is a flowlet of its own, and so sparse. When 80 such flows offered 140% of a link, those that had once waited got a thirty-third of it:
+
+| Sparse records | Longest delivery gap in four seeds, ms |
+|---|---|
+| Are not marked | 13 to 14 |
+| Get 32 times the others' rate | 104 to 226 |
+| That, and report the whole queue's delay | 26 to 165 |
+| **Pass 32 at once, and then take turns with the others** | 14 to 18 |

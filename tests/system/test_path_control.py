@@ -1,5 +1,6 @@
 """Timers, windows and queues follow each path's own round trip, whatever the probe period."""
 
+import json
 import random
 import statistics
 from collections.abc import Callable
@@ -100,6 +101,26 @@ def test_oversubscribed_step_is_balanced_between_probes(tmp_path: Path) -> None:
                                       make_step(10**11, size_bytes))
     assert max(times_s.values()) < 1.05 * 2 * 8 * size_bytes / 1e11
     assert summary["switches"]["max_probe_share"] < 0.02
+
+
+def test_short_flowlets_that_pass_an_incast_cause_no_retransmission(tmp_path: Path) -> None:
+    flows = [f"{host},{START_S},{host},0,500KB,,4086," for host in range(2, 16)]
+    _, summary = simulate_flows(tmp_path, FAT_TREE.format(spine_count=2), flows)
+    assert summary["switches"]["retransmitted_byte_share"] < 0.002
+
+
+def test_slow_flows_that_overload_a_link_starve_none_of_themselves(tmp_path: Path) -> None:
+    topology = """
+clos: {pods: 2, tors_per_pod: 3, aggs_per_pod: 1, spines_per_plane: 1, hosts_per_rack: 4,
+       link_rate: 100Mbit, spine_link_rate: 400Mbit}
+settings: {probe_period: 1ms}
+"""
+    # Each packet is a flowlet of its own. Together they offer 140% of the link into rack 0.
+    flows = [f"{index},{97 * index}us,{4 + index // 4},{index % 4},131250,1750000,,"
+             for index in range(80)]
+    simulate_flows(tmp_path, topology, flows)
+    evidence = json.loads((tmp_path / "result/evidence.json").read_text())
+    assert evidence["hosts"]["longest_delivery_gap"] < 50e6
 
 
 def test_spine_that_keeps_pausing_delays_packets_no_more_than_a_dead_one(tmp_path: Path) -> None:

@@ -15,9 +15,7 @@ settings: {probe_period: 10ms, batch_interval: 1ms}
 SLOWED_LINKS = ["tor-1-1:agg-1-0", "tor-1-1:agg-1-1", "agg-0-1:spine-1-0"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the load alternates between the slowed uplinks")
-def test_balance_holds_on_uplinks_that_are_slowed_tenfold(tmp_path):
+def count_balance_failures(tmp_path, seeds):
     (tmp_path / "topology.yaml").write_text(TOPOLOGY)
     (tmp_path / "input.csv").write_text(
         "flow_id,start_s,src_host,dst_host,size_bytes,rate_bps,packet_bytes\n" + "".join(
@@ -25,9 +23,21 @@ def test_balance_holds_on_uplinks_that_are_slowed_tenfold(tmp_path):
             for index in range(12)))
     (tmp_path / "faults.csv").write_text("at_s,action,target,value\n" + "".join(
         f"0.5,set-rate,{link},0.2Mbit\n" for link in SLOWED_LINKS))
-    for seed in range(1, 25):  # About a quarter of the seeds fail.
+    failure_count = 0
+    for seed in seeds:
         subprocess.run([SUVI, "simulate", "topology.yaml", "--flows=input.csv",
                         "--faults=faults.csv", f"--output-dir={seed}", f"--seed={seed}"],
                        cwd=tmp_path, capture_output=True, timeout=TIMEOUT_S)
         summary = json.loads((tmp_path / f"{seed}/summary.json").read_text())
-        assert summary["promises"]["balance"] != "fail"
+        failure_count += summary["promises"]["balance"] == "fail"
+    return failure_count
+
+
+def test_load_rarely_alternates_between_slowed_uplinks(tmp_path):
+    assert count_balance_failures(tmp_path, range(1, 25)) <= 2
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="the load alternates in about one seed of 100, which any change moves")
+def test_balance_holds_on_uplinks_that_are_slowed_tenfold(tmp_path):
+    assert count_balance_failures(tmp_path, [98]) == 0

@@ -10,7 +10,9 @@ namespace suvi {
 
 struct Flowlet {
   // The entry is live until then, in the ticks of its HopSelector.
-  uint64_t expiry_tick : 48;
+  uint64_t expiry_tick : 47;
+  // It began when no earlier packet of its flow was unresolved.
+  uint64_t is_fresh : 1;
   uint64_t id : 8;
   uint64_t port : 8;
   uint32_t flow_hash;

@@ -50,10 +50,10 @@ class ClassQueue {
   Departure PopFront() {
     if (ordered_count_ > 0) return PopFirstOrdered();
     if (!IsSparseNext()) {
-      passing_count_ = 0;
+      passing_count_ -= passing_count_ > 0 ? 1 : 0;
       return {others_.PopFront(), 1};
     }
-    passing_count_ += others_.empty() ? 0 : 1;
+    passing_count_ = others_.empty() ? 0 : std::min(passing_count_ + 1, kSparseWeight);
     const double length = static_cast<double>(sparse_.size()) / static_cast<double>(size());
     return {sparse_.PopFront(), length};
   }
@@ -69,8 +69,9 @@ class ClassQueue {
  private:
   struct FairOrder;
 
-  // Sparse records get up to this multiple of the others' rate. That is priority for short flows,
-  // but starves no other.
+  // This many sparse records pass the others at once, and then one for each of those. Slow flows
+  // consist of sparse records, and many of them would otherwise take the whole link. In the fair
+  // order, a flow's sparse records get this multiple of its others' rate.
   static constexpr uint32_t kSparseWeight = 32;
 
   [[nodiscard]] bool IsSparseNext() const {
@@ -82,7 +83,7 @@ class ClassQueue {
   void UpdateOrderedCount();
 
   uint32_t ordered_count_ = 0;
-  // The sparse records that have passed the front of others_.
+  // How many more sparse records than others have left while both waited.
   uint32_t passing_count_ = 0;
   // The arrivals since OrderFairly.
   PacketQueue sparse_;

@@ -35,7 +35,7 @@ class CongestionWindow {
   [[nodiscard]] SavedWindow Save(TimePoint now, Duration round_trip) const {
     if (2 * size_ >= limits_.host_rate.GetBytesIn(round_trip)) return {};
     return {size_, pause_start_, pause_end_,
-            std::max(now, pause_end_) + kMaxQueueRoundTrips * delay_.GetBaseRoundTrip()};
+            std::max(now, pause_end_) + kMaxQueueTimeUnits * GetTimeUnit()};
   }
   void Restore(const SavedWindow& saved, TimePoint now) {
     if (now >= saved.expiry_time) return;
@@ -63,7 +63,7 @@ class CongestionWindow {
     pause_start_ = std::max(now, pause_end_);
     pacing_time_ = pause_end_ =
         pause_start_ + std::min(FromSeconds(ToSeconds(round_trip) * bytes / size_),
-                                kMaxPauseRoundTrips * delay_.GetBaseRoundTrip());
+                                kMaxPauseTimeUnits * GetTimeUnit());
   }
 
   // A backlog must not enter the fabric as one burst, so an outage takes away the part of the
@@ -88,9 +88,9 @@ class CongestionWindow {
 
  private:
   // Only a packet can show that a long round trip is over, so pacing pauses for at most this long.
-  static constexpr int kMaxPauseRoundTrips = 128;
+  static constexpr int kMaxPauseTimeUnits = 100;
   // Several times the longest queue at which the law still gives a usable rate.
-  static constexpr int kMaxQueueRoundTrips = 32;
+  static constexpr int kMaxQueueTimeUnits = 32;
   static constexpr int kRestartPackets = 4;
 
   // One round trip of DCTCP's law (RFC 8257), and what it remembers of earlier ones.
@@ -104,6 +104,10 @@ class CongestionWindow {
     bool is_in_slow_start = true;
   };
 
+  // A round trip; but the promises count probe periods, so no wait may exceed as many of those.
+  [[nodiscard]] Duration GetTimeUnit() const {
+    return std::min(delay_.GetBaseRoundTrip(), limits_.probe_period);
+  }
   void ApplyFloor();
   void ApplyDelayLaw(uint32_t count, double relative_delay, Duration round_trip);
   void ApplyDctcpLaw(uint32_t count, bool is_marked, TimePoint now, Duration round_trip);

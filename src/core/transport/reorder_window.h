@@ -40,11 +40,15 @@ class ReorderWindow {
         std::min(kMaxPeriods * limits_.probe_period, limits_.give_up_timeout / 2);
     if (lag > max_size) return;
     if (now >= spike_end_time_) {
+      Duration old_size = std::max(GetSize(delay, now), delay.GetBaseRoundTrip());
+      // A window far below the lag has decayed before even the next of a series of spikes.
+      if (now < spike_end_time_ + kSeriesLags * lag) old_size = std::max(old_size, spike_size_);
       spike_end_time_ = now + lag;
-      spike_max_size_ = std::min(
-          kMaxGrowthPerSpike * std::max(GetSize(delay, now), delay.GetBaseRoundTrip()), max_size);
+      spike_max_size_ = std::min(kMaxGrowthPerSpike * old_size, max_size);
+      spike_size_ = {};
     }
     const Duration size = std::min(kLagFactor * lag, spike_max_size_);
+    spike_size_ = std::max(spike_size_, size);
     end_time_ = std::max(end_time_, now + kDecayDivisor * (size - GetMinSize(delay)));
     if (common_.widest == this) return;
     const TimePoint widest_end_time = common_.widest != nullptr ? common_.widest->end_time_ : now;
@@ -67,13 +71,16 @@ class ReorderWindow {
   static constexpr int kMaxCommonPeriods = 8;
   // After one spike, however long, a loss is still repaired within 10 periods.
   static constexpr int kMaxGrowthPerSpike = 4;
+  static constexpr int kSeriesLags = 2;
 
   const SwitchLimits& limits_;
   Common& common_;
   // When the size is back at its minimum.
   TimePoint end_time_;
-  TimePoint spike_end_time_;
+  TimePoint spike_end_time_ = TimePoint::min();
+  // The most that the latest spike may widen the window to, and what it has.
   Duration spike_max_size_{};
+  Duration spike_size_{};
 };
 
 }  // namespace suvi

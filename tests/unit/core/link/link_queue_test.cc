@@ -316,7 +316,8 @@ TEST_F(LinkQueueTest, SparseRecordsPassUnmarkedInAQueueWithoutFairOrder) {
   EXPECT_EQ(counters->links[0].marked_packets.Get(), 0);
   Push(1000, {.rack = 0, .flags_and_class = kDefaultClass | kSparseFlag});
   Transmit(328);
-  EXPECT_EQ(CountSent(&SentRecord::is_sparse, false), 10);
+  // After a burst of 32, they take turns.
+  EXPECT_EQ(CountSent(&SentRecord::is_sparse, false), (330 - 32) / 2);
 }
 
 TEST_F(LinkQueueTest, RequestFollowsAllCopiesOfItsChannel) {

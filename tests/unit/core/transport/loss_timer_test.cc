@@ -215,8 +215,8 @@ TEST_F(LossTest, OneSpikeWidensTheReorderWindowFourfoldAndItDecays) {
 }
 
 TEST_F(LossTest, RepeatedSpikesWidenTheReorderWindowOnlyIfItCanOutlastThem) {
-  for (const auto& [lag, size] : {std::pair{20 * limits_.round_trip, 60 * limits_.round_trip},
-                                  {200 * period_, min_window_}}) {
+  for (const auto& [lag, size] :
+       {std::pair{20 * period_, 60 * period_}, {200 * period_, min_window_}}) {
     ReorderWindow::Common common;
     ReorderWindow window(limits_, common);
     TimePoint now;
@@ -236,7 +236,7 @@ TEST_F(LossTest, ReorderWindowOfOneRackWidensNoOther) {
 
   TimePoint now;
   for (int spike = 0; spike < 20; ++spike)
-    windows[spike % 2].RecordLag(8 * period_, delay_, now += 8 * period_);
+    windows[spike % 2].RecordLag(20 * period_, delay_, now += 20 * period_);
   EXPECT_GT(windows[0].GetSize(delay_, now), 20 * period_);
   EXPECT_LT(windows[2].GetSize(delay_, now), 10 * period_);
 }
