@@ -66,9 +66,8 @@ Program Classify(const ClassPlan& classes, uint8_t target) {
                           Compute(BPF_MOV, target, 0), AddDscpClassBit(classes, 0, target),
                           AddDscpClassBit(classes, 1, target)});
   // The first rule that matches decides.
-  for (auto rule = classes.rules.rbegin(); rule != classes.rules.rend(); ++rule) {
-    Append(program, {ApplyRule(*rule, target)});
-  }
+  std::for_each(classes.rules.rbegin(), classes.rules.rend(),
+                [&](const ClassRule& rule) { Append(program, {ApplyRule(rule, target)}); });
   return Join({program, Compute(BPF_AND, target, kTrafficClassCount - 1)});
 }
 
