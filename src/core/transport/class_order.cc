@@ -15,6 +15,10 @@ uint64_t GetProtocolKey(const Packet& packet, bool is_for_orphans) {
          packet.ip_packet()[offsetof(iphdr, protocol)];
 }
 
+// All fragments of a host port conflict too. Linux silently discards a datagram if over 64 other
+// fragments of its source come between two of its own, as those of a higher class would.
+uint64_t GetFragmentKey(const Packet& packet) { return uint64_t{3} << 32 | packet.source_port; }
+
 // Covers what the fragments of one datagram share.
 uint64_t HashDatagram(Ipv4Packet fragment) {
   const auto id = LoadInteger<uint16_t>(&fragment.bytes()[offsetof(iphdr, id)]);
@@ -56,6 +60,7 @@ void ClassOrder::ForEachOwnKey(const Packet& packet, Visitor visit) {
   const std::optional<uint32_t> flow_hash = GetFlow(packet).flow_hash;
   visit(GetProtocolKey(packet, /*is_for_orphans=*/!flow_hash));
   if (flow_hash) visit(*flow_hash);
+  if (packet.is_fragment) visit(GetFragmentKey(packet));
 }
 
 ClassOrder::Entry* ClassOrder::FindEntry(uint64_t key) {
@@ -63,11 +68,14 @@ ClassOrder::Entry* ClassOrder::FindEntry(uint64_t key) {
   return entry != entries_.end() ? &entry->second : nullptr;
 }
 
-// Only a packet's own flow can give it another class, so that no flow drags another along.
+// A whole packet can take only its own flow's class, so that no flow drags it along.
 TrafficClass ClassOrder::ChooseClass(const Packet& packet) {
   const auto [flow_hash, is_first] = GetFlow(packet);
   Entry* entry = flow_hash ? FindEntry(*flow_hash) : nullptr;
-  if (entry == nullptr) return packet.traffic_class;
+  if (entry == nullptr) {
+    entry = packet.is_fragment && flow_hash ? FindEntry(GetFragmentKey(packet)) : nullptr;
+    return entry != nullptr ? entry->last_class : packet.traffic_class;
+  }
   if (!is_first) return entry->last_class;
   if (entry->last_class != packet.traffic_class && entry->follower_count++ < kMaxFollowerCount) {
     return entry->last_class;
@@ -79,9 +87,11 @@ TrafficClass ClassOrder::ChooseClass(const Packet& packet) {
 bool ClassOrder::TryActivate(Packet* packet) {
   const std::optional<uint32_t> flow_hash = GetFlow(*packet).flow_hash;
   bool must_wait = false;
-  for (const uint64_t key :
-       {GetProtocolKey(*packet, /*is_for_orphans=*/true),
-        flow_hash ? *flow_hash : GetProtocolKey(*packet, /*is_for_orphans=*/false)}) {
+  const std::array keys = {
+      GetProtocolKey(*packet, /*is_for_orphans=*/true),
+      flow_hash ? *flow_hash : GetProtocolKey(*packet, /*is_for_orphans=*/false),
+      GetFragmentKey(*packet)};
+  for (const uint64_t key : std::span(keys).first(packet->is_fragment ? 3 : 2)) {
     Entry* entry = FindEntry(key);
     if (entry == nullptr) continue;
     PerClass<uint32_t> other_counts = entry->active_counts;

@@ -243,11 +243,22 @@ TEST_F(ClassTest, FragmentsShareNoClassAndNoWaitWithAnotherFlow) {
   SendDatagram(kBulkClass, /*port=*/1, /*fragment_count=*/3);
   SendDatagram(kControlClass, 2, 1);
   SendDatagram(kBulkClass, 1, 3);
-  SendDatagram(kControlClass, 2, 2);
+  SendDatagram(kControlClass, 2, 1);
   RunFor(10 * kStep, kBulkSet);
-  EXPECT_THAT(numbers_, ElementsAre(4, 8, 9));
+  EXPECT_THAT(numbers_, ElementsAre(4, 8));
   RunFor(100 * kStep);
   EXPECT_EQ(std::ranges::count(classes_, kBulkClass), 6);
+}
+
+TEST_F(ClassTest, FragmentsOfAHigherClassPassNoOtherFragment) {
+  SendDatagram(kBulkClass, /*port=*/1, /*fragment_count=*/3);
+  SendDatagram(kControlClass, 2, 2);
+  SendDatagram(kControlClass, 3, 1);
+  SendDatagram(kControlClass, 3, 2);
+  RunFor(10 * kStep, kBulkSet);
+  EXPECT_THAT(numbers_, ElementsAre(6));
+  RunFor(100 * kStep);
+  EXPECT_THAT(numbers_, ElementsAre(6, 1, 2, 3, 4, 5, 7, 8));
 }
 
 TEST_F(ClassTest, FragmentsStayInOrderWithTheirFlowAndShareAClass) {
