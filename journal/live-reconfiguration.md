@@ -27,4 +27,4 @@ A recall skips its channel's sequences. With two recalls in one process and a re
 
 A rate change now replaces 0 of 40 processes, in 0.2 s.
 
-`bench/apply_time.py` at 512 racks, P = 400 ms, on four cores that the fabric itself overloads: 6.6 and 5.9 s for a rate (832 switches updated, none replaced), and 10.6 s for a prefix, which includes a wait of 10 P. Of that, 3.6 s was CPU time for formatting and parsing each configuration's JSON about eleven times. `config_files.h` now does each once, in parallel.
+`bench/apply_time.py` at 512 racks, P = 400 ms, on four cores that the fabric itself overloads: 6.6 and 5.9 s for a rate (832 switches updated, none replaced), and 10.6 s for a prefix, which includes a wait of 10 P. Of that, 3.6 s was CPU time for formatting and parsing each configuration's JSON about eleven times. `config_files.h` now does each once, in parallel. With P = 1 s, a rate change then took 3.0 s and 1.4 s of CPU time on a loaded machine. The target of 1 s is missed.

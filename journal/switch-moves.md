@@ -29,6 +29,15 @@ A switch's address was part of its identity, so a dead machine could be replaced
 | `--variant moves`, seed 525 | A session without an echo never expires, so its switch sent no hello and got no notice | It sends hellos once the link is removed |
 | `--variant moves`, 8 of 7,465 seeds | After a move, its rollback and the move again, the ends of a link were confirmed in different sessions. The link stayed down until `hold_timeout` | A new endpoint ends the port's session |
 
+## An open bug
+
+`--variant moves` finds a duplicate in seeds 8015969 and 8019501, both during a rollback. In the first, the new instance of a ToR takes an egress channel, the rollback gives the egress ToR a new process, and the old instance takes the channel back. The egress ToR had saved that owner's window only in memory, so it writes an unconfirmed packet again.
+
+The fix is to store saved windows in the delivery log, which changes the custody file. Two cheaper ones are incomplete:
+
+- **Silence the new instance until its move is published.** A spare that starts with `up` knows of no move.
+- **Let a sender give up its packets when it is refused as the owner.** It cannot tell whether a copy was accepted if no report has arrived.
+
 ## Two keys
 
 A switch sends under the first key and accepts either. Rotation is three files: `[old, new]`, `[new, old]`, `new`. The ends of a link can then send under different keys, so the session tag is derived without a key.

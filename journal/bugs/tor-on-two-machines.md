@@ -6,6 +6,7 @@
 - **Fix:** A machine is identified by its lowest rack. The hash of the rack list, in hellos and map entries, covers that rack for each ToR. A hello's hash also covers it for the link's two ends. So links between files that place a ToR differently stay down. Besides, an egress ToR saves the window of a replaced owner, and `health` names a ToR whose map entry keeps alternating between incarnations.
 - **Rejected designs:** Hashing addresses would close that case. But files differ in addresses behind a relay, as in `test_remote_links.py`, and while a machine is replaced by one with another address; all links between such files would stay down. Refusing a replaced owner for good would block the surviving process once the other is stopped.
 - **Cost:** After a ToR has moved to another machine by `down` and `up`, machines that still run the old file have no link to those with the new one. Up to four saved windows for each channel that has changed its owner.
+- **Since then:** [Moves](../switch-moves.md) have replaced the lowest rack in the hashes, and the test of the link terms.
 - **Test:** `test_tor_on_another_machine_than_in_the_senders_file_gets_no_packet`, `test_tors_on_distant_machines_with_other_racks_do_not_meet`, `LinkTermsTest.EndsMustAgreeOnTheCommonRacksThatTheirMachinesRun`, `ReturningOwnerTest` and `test_tor_that_runs_on_two_machines_is_reported`.
 
 ## Two machines with exactly the same racks

@@ -1,6 +1,7 @@
 #include "lab/campaign/campaign.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "lab/campaign/scenario_run.h"
 
@@ -44,6 +45,16 @@ TEST(MovesCampaignTest, LinkRecoversFromARepeatedMove) {
     const CampaignTotals totals =
         RunCampaign({.first_seed = seed, .seed_count = 1, .variant = ScenarioVariant::kMoves});
     EXPECT_EQ(totals.failure_count, 0) << "seed " << seed;
+  }
+}
+
+// A second instance of a ToR takes an egress channel, the egress ToR gets a new process, and the
+// first instance takes the channel back.
+TEST(KnownIssueTest, RolledBackMoveRepeatsNoPacket) {
+  for (const uint64_t seed : {8'015'969, 8'019'501}) {
+    const std::string violation =
+        RunScenario(GenerateScenario(seed, ScenarioVariant::kMoves)).violation.value_or("");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "duplicate");
   }
 }
 
