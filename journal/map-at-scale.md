@@ -25,6 +25,8 @@ Path searches took 20% of that time, and the searches for dead ends, which overl
 | Paths are repaired as by Ramalingam and Reps, for the DAG, for cuts and for detours | A pass over all links for each change |
 | Logs of changed nodes, and a bitmap of racks with a live hop | Five passes over all racks in each batch with a new entry |
 | A longer outage is reported only while some rack lacks a live hop | Three of a dead switch's five floods |
+| A backlog of changes travels in routine probes | A wake-up of every neighbor in each period. Its gain was not measured |
+| A ToR allocates its tables of channels in chunks | About 4 MB for each class and ToR, computed, until traffic reaches every host |
 | The searches for dead ends get 32,768 links in each period | Their feedback under overload |
 
 The graph is only a dictionary and a presumption. Each switch still floods a small entry of its own, which a ToR needs anyway for its incarnation. So a cut needs the same evidence as before, and switches with different graphs, as during `apply`,
@@ -98,6 +100,17 @@ None of these was built.
 | Flood by tiers, as RIFT does | An aggregation switch's entry reaches other planes only through ToRs, and other graphs have no tiers |
 | Pull by digests | Three trips for each hop, and digests rarely agree during a start |
 | A table of all flooding trees in the graph | About a second of serial work in `up`, and 22 MB |
+
+## The tools on `large`
+
+Single runs on busy cores. `run` and `apply` were not timed.
+
+| Command | CPU s | GB |
+|---|---|---|
+| `generate`; `validate` | 0.01; 0.01 | 0.02 |
+| `workload swing --open-flows 32000000`, a file of 1.7 GB | 31 | 1.9 |
+| `simulate` of the start and one packet | 72 | 17 |
+| `report` of that | 0.9 | 0.15 |
 
 ## Limits
 
