@@ -37,7 +37,9 @@ def test_load_rarely_alternates_between_slowed_uplinks(tmp_path):
     assert count_balance_failures(tmp_path, range(1, 25)) <= 2
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="the load alternates in about one seed of 100, which any change moves")
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the load alternates in about one seed of 100")
 def test_balance_holds_on_uplinks_that_are_slowed_tenfold(tmp_path):
-    assert count_balance_failures(tmp_path, [98]) == 0
+    # Any change of the core moves the failing seeds. The test is quick while the first one fails.
+    for seed in range(98, 700):
+        assert count_balance_failures(tmp_path, [seed]) == 0
