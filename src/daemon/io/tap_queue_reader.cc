@@ -3,7 +3,6 @@
 #include <sys/epoll.h>
 
 #include "base/errors.h"
-#include "base/system_time.h"
 #include "daemon/io/host_port_io.h"
 
 namespace suvi {
@@ -106,7 +105,7 @@ bool TapQueueReader::ReadQueue(size_t index) {
   const size_t layout_index = GetLayoutIndex(index);
   const auto [header, buffer] = input_.BeginRead(layout_index);
   const std::optional<Bytes> frame = ReadRing(queues_[index], header, buffer);
-  const TimePoint now = GetMonotonicTime();
+  const TimePoint now = limits_.get_time();
   if (frame) {
     const size_t frame_count = input_.Push(ParseHeader(header), *frame, now, layout_index);
     log_.AddRead(index, *frame, frame_count);

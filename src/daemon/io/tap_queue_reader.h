@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/system_time.h"
 #include "daemon/io/poll_set.h"
 #include "daemon/io/taken_frame_log.h"
 #include "daemon/io/tap_input_queue.h"
@@ -17,6 +18,8 @@ class TapQueueReader {
     std::optional<size_t> tcp_backlog;
     // Of each later queue.
     size_t other_backlog = 0;
+    // For kFragmentTimeout and the frames' push times.
+    TimePoint (*get_time)() = GetMonotonicTime;
   };
 
   // All arguments must outlive the object.

@@ -32,7 +32,9 @@ class TapQueueReaderTest : public testing::Test {
       host_ends_.emplace_back(sockets[0]);
       rings_.emplace_back(sockets[1]);
     }
-    reader_.emplace(rings_, TapQueueReader::Limits{1 << 20, kBacklogFrameCount * kFrameSize},
+    reader_.emplace(rings_,
+                    TapQueueReader::Limits{1 << 20, kBacklogFrameCount * kFrameSize,
+                                           [] { return TimePoint(); }},
                     input_, log_);
   }
 
