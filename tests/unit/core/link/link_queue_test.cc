@@ -155,6 +155,14 @@ TEST_F(LinkQueueTest, StallFlagsTheRecordsThatWaitedInItAndIsNoQueueDelay) {
   EXPECT_EQ(CountSent(&SentRecord::has_stall_flag, true), 10);
   EXPECT_FALSE(sent_.back().has_stall_flag);
   EXPECT_EQ(CountSent(&SentRecord::queue_delay, 0), 13);
+
+  for (const size_t count : {3, 2}) {
+    Push(count);
+    context.now += timeout_;
+    queue_.HandleStall(timeout_);
+  }
+  Transmit(5);
+  EXPECT_EQ(CountSent(&SentRecord::has_stall_flag, true), 15);
 }
 
 TEST_F(LinkQueueTest, RecordCarriesItsWaitOrTheLongerBacklog) {
