@@ -92,6 +92,10 @@ It also counted any two outages within 32 P, which a link that loses 25% has by 
 
 A lossy link cannot be left altogether: the balance promise requires it once the others pass 90%, which they do in the last row.
 
+On *real* processes the first gray case is **not solved**. With the machines as network namespaces, on four cores of a busy machine, the longest delay was 212 to 319 ms, against 115 ms with the spines left paused.
+The links are found to be flapping, but about 100 packets are still resent in each pause, beside a standing backlog. Three guesses each left 173 ms or more: that jitter hides the flapping, that it turns the other rules off,
+and that a standing queue admits the flapping hop. A quiet machine was not tried.
+
 ## A saturated network between machines
 
 The guess was that timers of each path would raise its goodput. They changed nothing: 84% of the limit in 8 seeds, with the old reorder window as with the new. The cause was the drain that began whenever the delay was one period above its target,
@@ -103,3 +107,27 @@ which the controller's own overshoot reaches.
 | **A drain begins at two periods above the target** | 86.2% | 83% |
 | At three | 86.8% | 80% |
 | At two, and half as many routine drains | 85.1% | 80% |
+
+## Result
+
+Commit e4cfb075 against the best configuration of the Ultra Ethernet simulator (uet-htsim 65ea315) for each row, at real values. Suvi has three unused seeds with 128 hosts and one with 1,024; the peer's figures were recorded earlier, on other seeds.
+Suvi has deep buffers and delivers in order, while the peer trims packets and delivers unordered.
+
+| Case | 128 hosts: before | Suvi | Peer | 1,024 hosts: Suvi | Peer |
+|---|---|---|---|---|---|
+| Permutation, 0.25 BDP | 1.235 | 1.154 | 1.234 | 1.225 | 1.308 |
+| 1 BDP | 1.198 | 1.135 | 1.228 | 1.196 | 1.385 |
+| 4 BDP | 1.103 | 1.079 | 1.181 | 1.119 | 1.246 |
+| 16 BDP | 1.055 | 1.053 | 1.128 | 1.057 | 1.140 |
+| Incast of 32 | 1.012 | 1.012 | 1.027 | 1.012 | 1.026 |
+| All-to-all | 1.100 | 1.074 | 1.295 | 1.092 | 1.311 |
+| Storage at 80%, p99 under 32 KB | 7.43 | 4.04 | 5.22 | | |
+| Larger flows | 8.93 | 8.58 | 10.62 | | |
+| Oversubscribed 4:1 | 2.192 | 1.038 | 1.130 | 1.043 | 1.132 |
+| 1/16 of the spine links at 25% | 1.197 | 1.137 | 1.214 | 1.131 | 1.189 |
+| A link is cut | 9.994 | 1.161 | 1.329 | 1.161 | 1.488 |
+| Geometric mean of the excess over the bound, relative to the peer's | 1.23 | **0.49** | | **0.45** | |
+
+Before the priority of sparse records was bounded, the small flows' p99 was 3.29 and the mean 0.46.
+
+Of 113 seeds of the campaign's overload variant, 4 failed before these changes and **10** on f06df21f, which has other changes too. Those that were read had a link failure at three times the capacity. The cause was not isolated.
