@@ -20,8 +20,8 @@ namespace suvi {
 // class with few packets goes on when others have exhausted its port's part, or its port's RAM.
 //
 // While the fabric is short of CPU time, a port that can be paused takes only as many packets as
-// it has recently delivered. More would be a standing queue, whose RAM and cache misses cost CPU
-// time.
+// it has recently delivered, or as the ToR's ports have on average: a slow port must be able to
+// catch up. More would be a standing queue, whose RAM and cache misses cost CPU time.
 //
 // Release never adds to the ingress buffer: a backlog leaves the hold buffer by throttling its host
 // slightly, and never by pausing it. The accounts refer to no packet, and can be rebuilt by
@@ -116,6 +116,11 @@ class AdmissionLedger {
     ports_[index].is_pausable = is_pausable;
   }
 
+  [[nodiscard]] bool AreAllPortsLimitedByService() const {
+    return context_.overload.is_fabric_overloaded() &&
+           std::ranges::all_of(ports_, &Port::is_pausable);
+  }
+
   // Call once in each batch.
   void DecayServiceCounts() {
     const Duration interval = context_.now - decay_time_;
@@ -123,8 +128,17 @@ class AdmissionLedger {
     decay_time_ = context_.now;
     const Duration horizon = kServiceRoundTrips * (limits_.max_round_trip + limits_.dead_interval);
     const double factor = ToSeconds(horizon) / ToSeconds(horizon + interval);
-    for (Port& port : ports_) {
-      for (Buffer& buffer : port.buffers) buffer.service_count *= factor;
+    for (TrafficClass traffic_class = 0; traffic_class < kTrafficClassCount; ++traffic_class) {
+      double total_count = 0;
+      int busy_port_count = 0;
+      for (Port& port : ports_) {
+        Buffer& buffer = port.buffers[traffic_class];
+        buffer.service_count *= factor;
+        if (buffer.size == 0) continue;
+        total_count += buffer.service_count;
+        ++busy_port_count;
+      }
+      mean_service_counts_[traffic_class] = total_count / std::max(busy_port_count, 1);
     }
   }
 
@@ -300,8 +314,10 @@ class AdmissionLedger {
   // overload.
   [[nodiscard]] bool ExceedsService(const Port& port, const Buffer& buffer, double fraction) const {
     if (!context_.overload.is_fabric_overloaded() || !port.is_pausable) return false;
+    const double service_count =
+        std::max(buffer.service_count, mean_service_counts_[&buffer - port.buffers.data()]);
     const double max_count =
-        std::max(buffer.service_count + kExtraPacketCount, static_cast<double>(min_packet_count_));
+        std::max(service_count + kExtraPacketCount, static_cast<double>(min_packet_count_));
     return static_cast<double>(buffer.packet_count * buffer.ingress_size()) >
            fraction * max_count * static_cast<double>(buffer.size);
   }
@@ -348,6 +364,8 @@ class AdmissionLedger {
   Duration recovery_time_{};
   size_t held_size_ = 0;
   uint16_t scan_index_ = 0;
+  // Of the ports that have packets of the class.
+  PerClass<double> mean_service_counts_{};
   size_t min_packet_count_ = std::max(
       limits_.ingress_buffer_size / limits_.host_mtu / kMinBufferDivisor, kExtraPacketCount);
   TimePoint decay_time_ = context_.now;

@@ -263,6 +263,7 @@ void Ingress::RunTimers() {
 void Ingress::Poll() {
   CommitConfirmations();
   ledger_.DecayServiceCounts();
+  common_window_.are_ports_limited = ledger_.AreAllPortsLimitedByService();
   EnqueueAcceptedPackets();
   if (context_.now >= next_scan_time_) ScanCustody();
   while (context_.now >= recall_deadline_) EndRecall(*recalling_channels_.begin());

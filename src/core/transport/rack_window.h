@@ -17,6 +17,9 @@ namespace suvi {
 // plus one copy, which makes racks converge to equal rates (as in FAST TCP). It has no effect on a
 // path that is only long, congested or stalled once, since no report is marked there.
 //
+// The size does not apply while the ports' own limits bound the flight. In a general overload a
+// round trip mostly waits for others' packets, so a slightly later path would lose its whole share.
+//
 // Reports can be too late to stop a sudden overload. So the flight also stops growing while no
 // report has arrived for the target time.
 //
@@ -31,6 +34,8 @@ class RackWindow {
   struct Common {
     size_t min_flight_count = 0;
     size_t flight_count = 0;
+    // AdmissionLedger limits every host port to the fabric's service.
+    bool are_ports_limited = false;
   };
 
   explicit RackWindow(Common& common) : common_(common) {}
@@ -38,7 +43,8 @@ class RackWindow {
   // Whether the latest report was late.
   [[nodiscard]] bool is_late() const { return is_late_; }
   [[nodiscard]] bool HasCapacity(TimePoint now, Duration target) const {
-    return (now < wait_start_ + target && (now >= expiry_time_ || flight_count_ < size_)) ||
+    const bool has_size = now < expiry_time_ && !common_.are_ports_limited;
+    return (now < wait_start_ + target && (!has_size || flight_count_ < size_)) ||
            flight_count_ < kMinSize || common_.flight_count < common_.min_flight_count;
   }
 

@@ -1,0 +1,43 @@
+# A step's last flows under a shortage of CPU time
+
+## Problem
+
+[The time breakdown](time-breakdown.md) showed a step on `reference` at 3.1 to 4.4 s, where 0.4.0 took 2.6 to 3.1. Half of the racks were done almost as early as before. A handful of single flows then kept sending for another second,
+on idle cores and without a retransmission. Goodput, which [the overload limits](overload-service-limits.md) were tuned for, does not show that.
+
+`suvi simulate --cores` reproduces it. Both limits set a share from that share's own service: a port's limit from what the port delivered, and a rack's window from that rack's round trip. But on shared cores a round trip mostly waits for others'
+packets. A path that is a little later than the target therefore shrinks in every round trip, down to the additive term, while the others keep their rates.
+
+## Options
+
+**Simulated** all-reduce of 1.93 s on slices of `reference`, one seed; the last flow and the median, in s:
+
+| Variant | 6 pods on 2 cores | 4 pods on 1 core |
+|---|---|---|
+| Before | 4.98, 3.24 | 6.46, 4.34 |
+| No port limit | 3.43, 3.34 | 6.12, 4.28 |
+| No rack window | 3.86, 3.35 | 4.87, 4.65 |
+| Neither, which [doubles the memory](overload-service-limits.md#each-change-by-itself) | 3.43, 3.34 | 4.62, 4.54 |
+| A larger additive term for racks: the ToR's least flight, divided among its busy racks | 5.08, 3.33 | 6.49, 4.58 |
+| ... and a port gets the service of the ToR's best port | 3.51, 3.35 | 5.61, 4.57 |
+| ... or of its mean port | 3.66, 3.36 | 6.50, 4.61 |
+| Both additive terms at a quarter of the ingress buffer | 3.49, 3.34 | 4.65, 4.54 |
+| The mean port, and each rack may have the ToR's mean flight | 3.91, 3.36 | 5.78, 4.63 |
+| **The mean port, and no rack size while the ports are limited** | **3.61, 3.36** | **4.81, 4.62** |
+
+The large additive terms are as good here, but they would end the bound toward a rack that is late alone. The best port would let one host with local traffic lift every port's limit, whereas the mean at most doubles their sum.
+The mean flight failed because the windows also differ between ToRs.
+
+On four smaller shapes that were not used for tuning, the last flow went from 2.51 to 2.04, 2.80 to 2.63, 2.61 to 2.66 and 2.06 to 2.15 s. So in three of them another cause remains, which was not traced.
+
+On 32 real cores the long tail fell from 1.0, 0.3 and 1.2 s to 0.3, 0.4 and 0.4, which is that of 0.4.0. The step took 3.4, 4.5 and 3.6 s against 0.4.0's 3.4, 3.0 and 3.0, so what remains is CPU time. The hypervisor withheld 12% of the slowest run.
+
+**Cost:** of 64 seeds of the campaign's `overload` variant, 9 fail instead of 7. The two new ones take one or two healthy links down, with about the same goodput; one has the same resent share as before.
+
+## Wrong guess
+
+That the windows and timers which followed the probe period made the tail. It stayed when they had been replaced.
+
+## Limit
+
+A ToR with a TAP port has no limit on that port, so it keeps its rack windows, and their stragglers.
