@@ -6,9 +6,8 @@
 
 namespace suvi {
 
-void RunOnThreads(size_t thread_count, size_t count,
-                   const std::function<void(size_t index)>& run,
-                   const std::function<void(size_t index)>& report_progress) {
+void RunOnThreads(size_t thread_count, size_t count, const std::function<void(size_t index)>& run,
+                  const std::function<void(size_t index)>& report_progress) {
   std::atomic<size_t> next_index = 0;
   const auto run_indexes = [&](bool reports_progress) {
     try {

@@ -6,8 +6,8 @@
 namespace suvi {
 
 // Calls `run` for each index below `count`, in about ascending order, on up to `thread_count`
-// threads including the caller's. Only that one calls `report_progress`, before each of its indexes.
-// An exception from either stops all threads after their current call, and is rethrown.
+// threads including the caller's. Only that one calls `report_progress`, before each of its
+// indexes. An exception from either stops all threads after their current call, and is rethrown.
 void RunOnThreads(size_t thread_count, size_t count, const std::function<void(size_t index)>& run,
                   const std::function<void(size_t index)>& report_progress = {});
 

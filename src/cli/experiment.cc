@@ -25,11 +25,11 @@ Duration ParseUnixTime(std::string_view text) {
 }  // namespace
 
 void AddRunOptions(CLI::App& app, RunOptions& options) {
-    app.add_option("--output-dir", options.output_directory, "Directory for the result files")
-        ->required();
-    AddParsedOption(app, "--start-at", options.start_unix_time, ParseUnixTime,
-                    "Time zero, the same on every machine")
-        ->type_name("UNIX_TIME");
+  app.add_option("--output-dir", options.output_directory, "Directory for the result files")
+      ->required();
+  AddParsedOption(app, "--start-at", options.start_unix_time, ParseUnixTime,
+                  "Time zero, the same on every machine")
+      ->type_name("UNIX_TIME");
 }
 
 ExperimentInputs::ExperimentInputs(CLI::App& app, bool has_flows) {

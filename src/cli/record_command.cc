@@ -40,9 +40,11 @@ class RecordCommand : public Command {
     fmt::print(stderr, "{}\nWrote {}\n", FormatRunResult(runs.front().result), page_path.string());
 
     if (const int status = child.PollExitStatus().value(); status != 0 && !is_interrupted_) {
-      throw OperationError(fmt::format("{} exited with status {}", Quote(arguments_.front()), status));
+      throw OperationError(
+          fmt::format("{} exited with status {}", Quote(arguments_.front()), status));
     }
-    return runs.front().result.HasBrokenPromise() ? ExitStatus::kPromiseBroken : ExitStatus::kSuccess;
+    return runs.front().result.HasBrokenPromise() ? ExitStatus::kPromiseBroken
+                                                  : ExitStatus::kSuccess;
   }
 
  private:

@@ -34,7 +34,8 @@ struct PriorityInversion {
 // By descending excess of the wait.
 inline void SortInversions(std::vector<PriorityInversion>& inversions) {
   std::ranges::sort(inversions, {}, [](const PriorityInversion& entry) {
-    return std::tuple(entry.own_time - entry.wait_time, entry.kind, entry.location, entry.traffic_class);
+    return std::tuple(entry.own_time - entry.wait_time, entry.kind, entry.location,
+                      entry.traffic_class);
   });
 }
 

@@ -7,8 +7,8 @@
 namespace suvi {
 namespace {
 
-// A wait can also be for a batch, and for what the link was given ahead of its time. This many batch
-// intervals and full frames of each are not counted.
+// A wait can also be for a batch, and for what the link was given ahead of its time. This many
+// batch intervals and full frames of each are not counted.
 constexpr int kExemptIntervalCount = 4;
 // The lower classes' minimum shares are granted in bursts, and the counters lack some headers.
 constexpr double kMaxWaitRatio = 1.5;
@@ -38,15 +38,17 @@ PerClass<uint64_t> ClassMonitor::ReadBytes(Link link) const {
   const auto [kind, location] = link;
   PerClass<uint64_t> bytes{};
   if (kind == WaitKind::kLinkQueue) {
-    std::ranges::transform(fabric_.GetLinkCounters(location).classes, bytes.begin(),
-                           [](const LinkClassCounters& counters) { return counters.tx_bytes.Get(); });
+    std::ranges::transform(
+        fabric_.GetLinkCounters(location).classes, bytes.begin(),
+        [](const LinkClassCounters& counters) { return counters.tx_bytes.Get(); });
     return bytes;
   }
   const auto [rack, port] = GetHostLocation(fabric_.topology, location);
-  std::ranges::transform(fabric_.states[rack]->counters().host_classes[port], bytes.begin(),
-                         [is_source = kind == WaitKind::kSourceLink](const HostClassCounters& counters) {
-                           return GetFrameBytes(is_source ? counters.sent : counters.received);
-                         });
+  std::ranges::transform(
+      fabric_.states[rack]->counters().host_classes[port], bytes.begin(),
+      [is_source = kind == WaitKind::kSourceLink](const HostClassCounters& counters) {
+        return GetFrameBytes(is_source ? counters.sent : counters.received);
+      });
   return bytes;
 }
 
@@ -79,15 +81,16 @@ Rate ClassMonitor::GetRate(Link link) const {
 }
 
 void ClassMonitor::HandleWait(const WaitSpan& span) {
-  const auto entry =
-      links_.find({span.kind, span.kind == WaitKind::kDestinationLink ? span.destination : span.location});
+  const auto entry = links_.find(
+      {span.kind, span.kind == WaitKind::kDestinationLink ? span.destination : span.location});
   if (entry == links_.end()) return;
   const Settings& settings = fabric_.topology.settings;
   const Duration exempt_time =
       kExemptIntervalCount *
       (settings.batch_interval.value() + GetRate(entry->first).GetTransferTime(settings.host_mtu));
   Waits& waits = entry->second.waits[span.traffic_class];
-  waits.total += std::max(span.end - std::max(span.begin + exempt_time, waits.last_end), Duration::zero());
+  waits.total +=
+      std::max(span.end - std::max(span.begin + exempt_time, waits.last_end), Duration::zero());
   waits.last_end = std::max(waits.last_end, span.end);
 }
 
@@ -130,10 +133,13 @@ void ClassMonitor::Finish(FabricEvidence& evidence) {
       const Duration wait_time = state.waits[index].total;
       const Duration own_time = std::reduce(busy_times.begin(), busy_times.begin() + index + 1);
       const Duration lower_time = std::reduce(busy_times.begin() + index + 1, busy_times.end());
-      const double own_share = 1 - std::accumulate(shares.begin() + index + 1, shares.end(), 0.0) / 100;
-      const double excess_s = own_share * ToSeconds(wait_time) - kMaxWaitRatio * ToSeconds(own_time);
+      const double own_share =
+          1 - std::accumulate(shares.begin() + index + 1, shares.end(), 0.0) / 100;
+      const double excess_s =
+          own_share * ToSeconds(wait_time) - kMaxWaitRatio * ToSeconds(own_time);
       if (excess_s > 0 && ToSeconds(lower_time) >= excess_s && !HasFault(link, evidence)) {
-        evidence.inversions.push_back({link.first, link.second, index, wait_time, own_time, lower_time});
+        evidence.inversions.push_back(
+            {link.first, link.second, index, wait_time, own_time, lower_time});
       }
     }
   }

@@ -1,9 +1,9 @@
 // Records each class's load, and finds the links at which a class waited behind a lower one.
 //
 // While a packet waits for a link that serves classes by priority, the link carries that class or a
-// higher one, apart from the others' minimum shares. So the time in which a class has a sampled wait
-// cannot exceed the time that those bytes take. Both are sums over the run, which need no common
-// clock. See journal/class-results.md.
+// higher one, apart from the others' minimum shares. So the time in which a class has a sampled
+// wait cannot exceed the time that those bytes take. Both are sums over the run, which need no
+// common clock. See journal/class-results.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

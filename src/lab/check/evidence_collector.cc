@@ -423,8 +423,8 @@ class EvidenceCollector::Implementation {
         ReadChanges(GetRunTime(checked_time_));
       }
       for (const HeaderSample& sample : samples_) {
- if (flows_) flows_->HandleSample(sample);
-}
+        if (flows_) flows_->HandleSample(sample);
+      }
       if (!is_watching_wires_) continue;
       for (const HeaderSample& sample : samples_) HandleSample(id, sample);
     }

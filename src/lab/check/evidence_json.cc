@@ -225,12 +225,14 @@ bool IsConsistent(const Evidence& evidence) {
            });
   };
   const auto is_valid = [](const ByteSeries& series) {
-      return series.bin_width > Duration::zero() && series.bin_width < std::chrono::days(1) &&
-             series.bytes.size() <= ByteSeries::kMaxBinCount;
-    };
+    return series.bin_width > Duration::zero() && series.bin_width < std::chrono::days(1) &&
+           series.bytes.size() <= ByteSeries::kMaxBinCount;
+  };
   const auto is_valid_inversion = [&](const PriorityInversion& inversion) {
     return inversion.traffic_class < kTrafficClassCount &&
-           inversion.location < (inversion.kind == WaitKind::kLinkQueue ? wire_count : topology.addresses.host_count());
+           inversion.location < (inversion.kind == WaitKind::kLinkQueue
+                                     ? wire_count
+                                     : topology.addresses.host_count());
   };
   const auto is_valid_load = [&](const HostLoad& load) {
     return load.host < topology.addresses.host_count() && is_valid(load.sent) &&

@@ -22,7 +22,8 @@ void FlowSampler::HandleSample(const HeaderSample& sample) {
       flows_.try_emplace(sample.flow, SampledFlow{.key = sample.flow, .begin = time}).first->second;
   flow.traffic_class = sample.traffic_class;
   ++flow.sample_count;
-  flow.estimated_bytes += uint64_t{sample.byte_count} * fabric_.topology.settings.wire_sample_interval;
+  flow.estimated_bytes +=
+      uint64_t{sample.byte_count} * fabric_.topology.settings.wire_sample_interval;
   flow.end = time;
   if (flows_.size() < kMaxTableSize) return;
   const std::vector<SampledFlow> largest = ListLargestFlows(kMaxTableSize / 2);

@@ -130,7 +130,7 @@ bool ReadFlows(const std::filesystem::path& path, RunResult& result) {
                                                       {"status"},
                                                       {"job"},
                                                       {"delivered_s"},
-{"dscp"},
+                                                      {"dscp"},
                                                       {"class"}});
   const size_t last_host = result.evidence.topology.addresses.host_count() - 1;
   absl::flat_hash_map<std::string_view, JobIndex> jobs;

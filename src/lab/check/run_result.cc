@@ -57,7 +57,8 @@ std::vector<FlowResult> EvaluateFlows(const Evidence& evidence, const FlowTable&
                                                                      : model.GetHostLinkTime(flow);
     results.push_back({index, sender.sent_packets, flow.size_bytes, sender.scheduled_start,
                        sender.finish, ideal_time, sender.first_send, sender.last_send, flow.source,
-                       flow.destination, sender.state, flow.dscp, sender.traffic_class, flow.job, sender.delivery});
+                       flow.destination, sender.state, flow.dscp, sender.traffic_class, flow.job,
+                       sender.delivery});
   }
   return results;
 }

@@ -61,7 +61,8 @@ Json ToJson(const DistributionStatistics& statistics) {
 uint64_t CountDeliveredBytes(const Evidence& evidence, TrafficClass traffic_class) {
   uint64_t byte_count = 0;
   for (const auto& [load_class, series] : evidence.fabric.class_loads) {
-    if (load_class == traffic_class) byte_count += std::reduce(series.bytes.begin(), series.bytes.end());
+    if (load_class == traffic_class)
+      byte_count += std::reduce(series.bytes.begin(), series.bytes.end());
   }
   return byte_count;
 }
@@ -71,9 +72,11 @@ Json ListInversions(const Evidence& evidence) {
   for (const PriorityInversion& inversion : evidence.fabric.inversions) {
     if (std::ssize(list) == kListedViolationCount) break;
     list.push_back(
-        {{"link", inversion.kind == WaitKind::kLinkQueue
-                      ? FormatWire(evidence.topology, inversion.location)
-                      : fmt::format("{} host {}", inversion.kind == WaitKind::kSourceLink ? "from" : "to", inversion.location)},
+        {{"link",
+          inversion.kind == WaitKind::kLinkQueue
+              ? FormatWire(evidence.topology, inversion.location)
+              : fmt::format("{} host {}", inversion.kind == WaitKind::kSourceLink ? "from" : "to",
+                            inversion.location)},
          {"class", kTrafficClassNames[inversion.traffic_class]},
          {"wait_s", ToSeconds(inversion.wait_time)},
          {"own_s", ToSeconds(inversion.own_time)},
@@ -92,7 +95,8 @@ Json ListLargestFlows(const Evidence& evidence) {
     list.push_back({{"source", format_endpoint(key.source, key.source_port)},
                     {"destination", format_endpoint(key.destination, key.destination_port)},
                     {"protocol", key.protocol == IPPROTO_TCP   ? "tcp"
-                                 : key.protocol == IPPROTO_UDP ? "udp" : std::to_string(key.protocol)},
+                                 : key.protocol == IPPROTO_UDP ? "udp"
+                                                               : std::to_string(key.protocol)},
                     {"class", kTrafficClassNames[flow.traffic_class]},
                     {"estimated_bytes", flow.estimated_bytes},
                     {"samples", flow.sample_count},

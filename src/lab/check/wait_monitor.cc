@@ -46,7 +46,8 @@ double GetRank(const WaitSpan& span) {
 }  // namespace
 
 WaitMonitor::WaitMonitor(const WatchedFabric& fabric, ClassMonitor& classes)
-    : fabric_(fabric), classes_(classes),
+    : fabric_(fabric),
+      classes_(classes),
       max_span_count_(fabric.switches.size() *
                       std::max(kSpansPerSwitch, kMinFabricSpanCount / fabric.states.size())),
       cursors_(fabric.states.size()) {
@@ -58,9 +59,9 @@ void WaitMonitor::Poll() {
     cursors_[id] =
         fabric_.states[id]->waits().ReadFrom(cursors_[id], [&](const WaitSample& sample) {
           const std::optional<WaitSpan> span = ConvertSample(id, sample);
-if (!span) return;
-AddSpan(*span);
-classes_.HandleWait(*span);
+          if (!span) return;
+          AddSpan(*span);
+          classes_.HandleWait(*span);
         });
   }
 }
@@ -86,7 +87,7 @@ std::optional<WaitSpan> WaitMonitor::ConvertSample(SwitchId id, const WaitSample
       .begin = sample.begin - fabric_.start_time,
       .end = sample.end - fabric_.start_time,
       .wait = sample.kind == WaitKind::kPortPause ? sample.paused_time : sample.end - sample.begin,
-.traffic_class = sample.traffic_class};
+      .traffic_class = sample.traffic_class};
   if (sample.kind <= WaitKind::kRetransmission) {
     if (!has_host(id, sample.port)) return std::nullopt;
     span.location = addresses.GetHostIndex({id, static_cast<HostPortIndex>(sample.port)});

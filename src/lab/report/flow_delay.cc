@@ -146,15 +146,16 @@ DelayAnalyzer::DelayAnalyzer(const RunResult& result, std::span<const Incident> 
   }
 }
 
-WaitLocator DelayAnalyzer::CreateLocator(HostIndex source, HostIndex destination, uint32_t flow_key, TrafficClass traffic_class,
-                                         Interval interval) {
+WaitLocator DelayAnalyzer::CreateLocator(HostIndex source, HostIndex destination, uint32_t flow_key,
+                                         TrafficClass traffic_class, Interval interval) {
   std::vector<const WaitSpan*> spans;
   for (const auto* candidates :
        {&rack_spans_[GetHostLocation(evidence_.topology, source).rack], &link_losses_}) {
     std::ranges::copy_if(*candidates, std::back_inserter(spans), [&](const WaitSpan* span) {
       // Each class has its own channels and pauses.
       return span->begin <= interval.end && span->end >= interval.begin &&
-             (span->traffic_class == traffic_class || span->flow_key == flow_key || span->kind == WaitKind::kLinkLoss);
+             (span->traffic_class == traffic_class || span->flow_key == flow_key ||
+              span->kind == WaitKind::kLinkLoss);
     });
   }
   return {evidence_, faults_, std::move(spans), source, destination, flow_key};
@@ -166,8 +167,8 @@ WaitLocator DelayAnalyzer::CreateNoticeLocator(const FlowResult& flow, Interval 
   };
   return CreateLocator(
       flow.destination, flow.source,
-      FrameCodec::GetNoticeHash(get_address(flow.destination), get_address(flow.source), flow.dscp), flow.traffic_class,
-      interval);
+      FrameCodec::GetNoticeHash(get_address(flow.destination), get_address(flow.source), flow.dscp),
+      flow.traffic_class, interval);
 }
 
 SourceLoad DelayAnalyzer::MeasureSourceLoad(const FlowResult& flow) const {
@@ -199,7 +200,8 @@ SourceLoad DelayAnalyzer::MeasureSourceLoad(const FlowResult& flow) const {
   }
   load.max_time = rate.GetTransferTime(max_bytes);
   VisitClasses(lower_classes, [&](TrafficClass index) {
-    load.max_time += Scale(end - flow.start, evidence_.topology.classes.minimum_shares[index] / 100.0);
+    load.max_time +=
+        Scale(end - flow.start, evidence_.topology.classes.minimum_shares[index] / 100.0);
   });
   load.utilization = std::min(bytes / rate.GetBytesIn(end - flow.start), 1.0);
   return load;
@@ -208,8 +210,8 @@ SourceLoad DelayAnalyzer::MeasureSourceLoad(const FlowResult& flow) const {
 DelayParts DelayAnalyzer::DivideDelay(const FlowResult& flow, std::string_view flow_id) {
   const Duration delay = std::max(flow.GetCompletionTime() - flow.ideal_time, Duration::zero());
   const Duration recovery_time = kFailoverPeriods * evidence_.probe_period();
-  WaitLocator data = CreateLocator(flow.source, flow.destination, GetFlowIdKey(flow_id), flow.traffic_class,
-                                   {flow.start - recovery_time, flow.finish});
+  WaitLocator data = CreateLocator(flow.source, flow.destination, GetFlowIdKey(flow_id),
+                                   flow.traffic_class, {flow.start - recovery_time, flow.finish});
   const WaitLocator notice = CreateNoticeLocator(flow, {flow.last_send, flow.finish});
   const OutageBacklog backlog(evidence_.topology, incidents_, result_.flows, flow);
   DelayClaims claims(data, backlog);
@@ -296,7 +298,8 @@ const Incident* DelayAnalyzer::FindLossFault(const FlowResult& flow, std::string
     }
   }
   const std::optional<Wait> loss =
-      CreateLocator(flow.source, flow.destination, GetFlowIdKey(flow_id), flow.traffic_class, {flow.start, end})
+      CreateLocator(flow.source, flow.destination, GetFlowIdKey(flow_id), flow.traffic_class,
+                    {flow.start, end})
           .FindLastLoss();
   return loss && loss->fault != nullptr && loss->fault->fault.action == FaultAction::kSetLoss
              ? loss->fault

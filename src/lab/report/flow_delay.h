@@ -41,8 +41,8 @@ class DelayAnalyzer {
   const Incident* FindLossFault(const FlowResult& flow, std::string_view flow_id);
 
  private:
-  WaitLocator CreateLocator(HostIndex source, HostIndex destination, uint32_t flow_key, TrafficClass traffic_class,
-                            Interval interval);
+  WaitLocator CreateLocator(HostIndex source, HostIndex destination, uint32_t flow_key,
+                            TrafficClass traffic_class, Interval interval);
   WaitLocator CreateNoticeLocator(const FlowResult& flow, Interval interval);
 
   const RunResult& result_;

@@ -61,15 +61,17 @@ Json BuildDistributions(const std::vector<FlowResult>& flows) {
   Json distributions = Json::object();
   uint64_t begin_bytes = 0;
   for (const SizeClass& size_class : kSizeClasses) {
-    distributions[std::string(size_class.name)] = BuildDistribution(flows, [&](const FlowResult& flow) {
-      return flow.size_bytes >= begin_bytes && flow.size_bytes < size_class.end_bytes;
-    });
+    distributions[std::string(size_class.name)] =
+        BuildDistribution(flows, [&](const FlowResult& flow) {
+          return flow.size_bytes >= begin_bytes && flow.size_bytes < size_class.end_bytes;
+        });
     begin_bytes = size_class.end_bytes;
   }
-  const bool has_classes = std::ranges::any_of(flows, [](const FlowResult& flow) { return flow.traffic_class != kDefaultClass; });
+  const bool has_classes = std::ranges::any_of(
+      flows, [](const FlowResult& flow) { return flow.traffic_class != kDefaultClass; });
   for (size_t index = 0; index < kTrafficClassCount; ++index) {
-    distributions[fmt::format("Class {}", kTrafficClassNames[index])] =
-        BuildDistribution(flows, [&](const FlowResult& flow) { return has_classes && flow.traffic_class == index; });
+    distributions[fmt::format("Class {}", kTrafficClassNames[index])] = BuildDistribution(
+        flows, [&](const FlowResult& flow) { return has_classes && flow.traffic_class == index; });
   }
   return distributions;
 }
@@ -98,8 +100,9 @@ Duration FindAxisEnd(const RunResult& result, std::span<const Incident> incident
   for (const FlowResult& flow : result.flows) {
     end = std::max(end, flow.is_completed() ? flow.finish : fabric.active_duration);
   }
-  return end == Duration::zero() || result.flows.empty() ? fabric.active_duration
-                                 : std::min(end + end / 25, fabric.duration);
+  return end == Duration::zero() || result.flows.empty()
+             ? fabric.active_duration
+             : std::min(end + end / 25, fabric.duration);
 }
 
 // Returns the [seconds, Mbit/s] points at which the steps of the curve begin. The bytes of
@@ -133,7 +136,8 @@ Json BuildClassCurves(const Evidence& evidence, Duration axis_end, Duration min_
       }
     }
     if (sum.bytes.empty()) continue;
-    curves[std::string(kTrafficClassNames[index])] = BuildLoadCurve(sum, evidence.fabric.duration, axis_end, min_step);
+    curves[std::string(kTrafficClassNames[index])] =
+        BuildLoadCurve(sum, evidence.fabric.duration, axis_end, min_step);
   }
   return curves;
 }
@@ -251,7 +255,8 @@ void AddTables(const RunResult& result, Json summary, Json& data) {
   // Without these, the notes are the warnings alone.
   summary["promise_details"] = Json::object();
   data["notes"] = FormatSummaryNotes(summary);
-  for (const char* key : {"settings", "promise_details", "faults", "jobs", "largest_flows"}) summary.erase(key);
+  for (const char* key : {"settings", "promise_details", "faults", "jobs", "largest_flows"})
+    summary.erase(key);
   data["summary"] = summary.flatten();
 }
 

@@ -8,9 +8,9 @@
 
 namespace suvi {
 
-// Joins one traffic host to its ToR's stream socket, with one more connection for each separate class, and connects again when the main connection breaks.
-// All calls borrow `buffer`, of at least kBufferSize bytes, so that a thread's hosts share one
-// buffer that stays in the cache.
+// Joins one traffic host to its ToR's stream socket, with one more connection for each separate
+// class, and connects again when the main connection breaks. All calls borrow `buffer`, of at least
+// kBufferSize bytes, so that a thread's hosts share one buffer that stays in the cache.
 class HostConnection {
  public:
   static constexpr size_t kBufferSize = 256 << 10;

@@ -58,8 +58,10 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
   const Duration lead_time = GetLeadBatchCount(topology) * batch_interval;
   const std::vector<HostIndex>& hosts = session_.GetActiveHosts();
   const size_t thread_count = ChooseThreadCount(topology, hosts);
-  const size_t separate_class_count = hosts.empty() ? 0 : std::popcount(session_.FindHost(hosts.front())->GetSeparateClasses());
-  RaiseDescriptorLimit(hosts.size() * (1 + separate_class_count) + thread_count + kSpareDescriptorCount);
+  const size_t separate_class_count =
+      hosts.empty() ? 0 : std::popcount(session_.FindHost(hosts.front())->GetSeparateClasses());
+  RaiseDescriptorLimit(hosts.size() * (1 + separate_class_count) + thread_count +
+                       kSpareDescriptorCount);
 
   const SendPhases phases(ComputeTopTier(topology), ResolveSendGroupCount(topology),
                           batch_interval);

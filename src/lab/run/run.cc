@@ -272,7 +272,8 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
 
   for (bool is_drained = false; !is_drained;) {
     const TimePoint sleep_time = GetMonotonicTime();
-    std::this_thread::sleep_until(std::min(sleep_time + kCheckInterval, sleep_time < start_time ? start_time : kNever));
+    std::this_thread::sleep_until(
+        std::min(sleep_time + kCheckInterval, sleep_time < start_time ? start_time : kNever));
     const TimePoint now = GetMonotonicTime();
     hosts.CheckThreads();
     process_monitor.Poll();
@@ -281,7 +282,8 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
     const bool has_pending_faults = threads.CountRunning() > 1;
     std::string_view activity;
     if (options.poll_application) {
-      const ApplicationState state = now < start_time ? ApplicationState::kRunning : options.poll_application();
+      const ApplicationState state =
+          now < start_time ? ApplicationState::kRunning : options.poll_application();
       is_drained = state == ApplicationState::kInterrupted ||
                    (state == ApplicationState::kExited && !has_pending_faults);
     } else if (hosts.session().IsFinished() && now >= earliest_end_time) {

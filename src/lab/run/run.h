@@ -18,8 +18,9 @@ struct RunOptions {
   std::optional<Duration> start_unix_time;
   // Called several times a second. It may throw to cancel the run, which then writes no result.
   std::function<void(std::string_view status)> on_progress = [](std::string_view) {};
-  // Set to record another program, with an empty flow table. It is called from time zero on, several
-  // times a second. The run ends with the program and, unless that is interrupted, the last fault.
+  // Set to record another program, with an empty flow table. It is called from time zero on,
+  // several times a second. The run ends with the program and, unless that is interrupted, the last
+  // fault.
   std::function<ApplicationState()> poll_application;
 };
 

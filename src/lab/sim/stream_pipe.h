@@ -49,7 +49,8 @@ struct SimulatedConnection {
     if (classes != 0) class_pipes.assign(kTrafficClassCount, to_switch);
   }
   [[nodiscard]] StreamPipe& GetInput(TrafficClass traffic_class) {
-    return (separate_classes & GetClassBit(traffic_class)) != 0 ? class_pipes[traffic_class] : to_switch;
+    return (separate_classes & GetClassBit(traffic_class)) != 0 ? class_pipes[traffic_class]
+                                                                : to_switch;
   }
   // The classes whose pipes have a frame. That of `to_switch` is the default one.
   [[nodiscard]] ClassSet GetWaitingClasses() const;

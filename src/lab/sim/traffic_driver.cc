@@ -46,17 +46,20 @@ TimePoint TrafficDriver::RunHost(HostIndex index, TimePoint now) {
   if (!connection) {
     connection = fabric_.ConnectHost(index);
     if (connection) {
- connection->SeparateClasses(host.GetSeparateClasses());
- host.SetConnected(now, true);
-}
+      connection->SeparateClasses(host.GetSeparateClasses());
+      host.SetConnected(now, true);
+    }
   }
   host.HandleTimers(now);
 
   if (!connection) return host.GetDeadline(0);
 
   const auto get_writable_classes = [&] {
-    const auto has_room = [&](const StreamPipe& pipe) { return pipe.GetFreeSpace() >= max_write_size_; };
-    ClassSet classes = has_room(connection->to_switch) ? kAllClasses & ~connection->separate_classes : 0;
+    const auto has_room = [&](const StreamPipe& pipe) {
+      return pipe.GetFreeSpace() >= max_write_size_;
+    };
+    ClassSet classes =
+        has_room(connection->to_switch) ? kAllClasses & ~connection->separate_classes : 0;
     VisitClasses(connection->separate_classes, [&](TrafficClass traffic_class) {
       if (has_room(connection->GetInput(traffic_class))) classes |= GetClassBit(traffic_class);
     });

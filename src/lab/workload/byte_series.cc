@@ -20,9 +20,10 @@ void ByteSeries::SpreadBytes(Duration begin, Duration end, uint64_t byte_count) 
   AddBytes(end - Duration(1), 0);
   while (begin < end) {
     const Duration bin_end = std::min((begin / bin_width + 1) * bin_width, end);
-    const auto part = bin_end == end ? byte_count
-                                     : static_cast<uint64_t>(static_cast<double>(byte_count) *
-                                                             ToSeconds(bin_end - begin) / ToSeconds(end - begin));
+    const auto part =
+        bin_end == end ? byte_count
+                       : static_cast<uint64_t>(static_cast<double>(byte_count) *
+                                               ToSeconds(bin_end - begin) / ToSeconds(end - begin));
     AddBytes(std::exchange(begin, bin_end), part);
     byte_count -= part;
   }

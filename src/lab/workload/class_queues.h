@@ -10,7 +10,8 @@ namespace suvi {
 // Calls `visit` with each class of `classes`.
 template <typename Visitor>
 void VisitClasses(ClassSet classes, Visitor visit) {
-  for (; classes != 0; classes &= classes - 1) visit(static_cast<TrafficClass>(std::countr_zero(classes)));
+  for (; classes != 0; classes &= classes - 1)
+    visit(static_cast<TrafficClass>(std::countr_zero(classes)));
 }
 
 // A FIFO for each traffic class. A class that is never used allocates nothing.

@@ -44,12 +44,14 @@ void FlowReceiver::HandleData(const DataPacket& packet, Duration now) {
   ++state.record.received_packets;
   if (!IsComplete(packet.flow)) return;
   state.outcome = FlowOutcome::FromDelivery(now);
-  notices_.Add({NoticeKind::kCompleted, flow.source, packet.flow, state.outcome.Encode(/*is_answer=*/false)});
+  notices_.Add({NoticeKind::kCompleted, flow.source, packet.flow,
+                state.outcome.Encode(/*is_answer=*/false)});
 }
 
 void FlowReceiver::AnswerQuery(FlowIndex flow) {
   notices_.Add({IsComplete(flow) ? NoticeKind::kCompleted : NoticeKind::kIncomplete,
-                context_.flows[flow].source, flow, context_.receive_states[flow].outcome.Encode(/*is_answer=*/true)});
+                context_.flows[flow].source, flow,
+                context_.receive_states[flow].outcome.Encode(/*is_answer=*/true)});
 }
 
 void FlowReceiver::RecordGap(const DataPacket& packet, Duration now) {

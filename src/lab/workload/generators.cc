@@ -8,9 +8,9 @@ namespace suvi {
 FlowTable GenerateWorkload(WorkloadKind kind, const Topology& topology,
                            const WorkloadOptions& options) {
   // In the order of WorkloadKind.
-  constexpr std::array kGenerators = {AddPermutation, AddAllReduce, AddAllToAll, AddIncast,
-                                      AddStorage,     AddUniform,   AddStep,     AddSwing,
-                                      AddBursts,      AddMixed, AddTraining, AddCheckpoint, AddRebuild, AddRpc};
+  constexpr std::array kGenerators = {
+      AddPermutation, AddAllReduce, AddAllToAll, AddIncast,   AddStorage,    AddUniform, AddStep,
+      AddSwing,       AddBursts,    AddMixed,    AddTraining, AddCheckpoint, AddRebuild, AddRpc};
   static_assert(kGenerators.size() == kEnumNames<WorkloadKind>.size());
   if (options.load == 0.0 && kind != WorkloadKind::kMixed) {
     throw InputError("--load must be above 0");

@@ -27,15 +27,15 @@ enum class WorkloadKind : uint8_t {
   kRpc,
 };
 template <>
-inline constexpr auto kEnumNames<WorkloadKind> =
-    std::to_array<std::string_view>({"permutation", "all-reduce", "all-to-all", "incast", "storage",
-                                     "uniform", "step", "swing", "bursts", "mixed", "training", "checkpoint", "rebuild", "rpc"});
+inline constexpr auto kEnumNames<WorkloadKind> = std::to_array<std::string_view>(
+    {"permutation", "all-reduce", "all-to-all", "incast", "storage", "uniform", "step", "swing",
+     "bursts", "mixed", "training", "checkpoint", "rebuild", "rpc"});
 
 inline constexpr uint32_t kMaxGroupSize = 128;
 
 struct TrainingOptions {
-  // The degrees of tensor, pipeline, data and expert parallelism. The first defaults to the ports of
-  // a server, and the third to what fills the hosts.
+  // The degrees of tensor, pipeline, data and expert parallelism. The first defaults to the ports
+  // of a server, and the third to what fills the hosts.
   std::optional<uint32_t> tensor_count;
   uint32_t stage_count = 1;
   std::optional<uint32_t> data_count;
@@ -64,15 +64,17 @@ struct WorkloadOptions {
   // Every flow of a permutation leaves its pod, and not only its rack.
   bool is_inter_pod = false;
 
-  // Collectives and incast. The size of each flow, or of a training job's activations, defaults to what fills `duration`.
+  // Collectives and incast. The size of each flow, or of a training job's activations, defaults to
+  // what fills `duration`.
   std::optional<uint64_t> size_bytes;
   std::optional<uint32_t> step_count;
   uint32_t group_size = kMaxGroupSize;
   std::optional<uint32_t> sender_count;
 
-    TrainingOptions training;
+  TrainingOptions training;
 
-  // Storage, and `skew` also for the kinds from kTraining on. Rack or expert N in a random order has the weight N^-skew.
+  // Storage, and `skew` also for the kinds from kTraining on. Rack or expert N in a random order
+  // has the weight N^-skew.
   std::optional<SizeDistribution> distribution;
   double skew = 0.5;
 

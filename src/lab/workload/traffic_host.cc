@@ -92,8 +92,8 @@ class TrafficHost::Implementation {
   void HandleTimers(Duration now) {
     const bool was_idle = sender_.ready_classes() == 0;
     sender_.ActivateFlows(now);
-      // An idle link earns no credit, not even since a flow was due: the ToR serializes a frame
-      // from when it reads it, so the excess would stay queued there for as long as the flow lasts.
+    // An idle link earns no credit, not even since a flow was due: the ToR serializes a frame
+    // from when it reads it, so the excess would stay queued there for as long as the flow lasts.
     if (was_idle && sender_.ready_classes() != 0) link_clock_.AdvanceTo(TimePoint(now));
     VisitClasses(sender_.ready_classes() & ~blocked_classes_,
                  [&](TrafficClass index) { blocked_times_[index] = now; });
@@ -127,11 +127,13 @@ class TrafficHost::Implementation {
     size_t frame_size = 0;
     if (IsArpNext()) {
       must_announce_ = false;
-      frame_size = context_.codec.WriteArp(index_, std::exchange(arp_request_, std::nullopt), buffer);
+      frame_size =
+          context_.codec.WriteArp(index_, std::exchange(arp_request_, std::nullopt), buffer);
     } else {
       const TrafficClass traffic_class = scheduler_.Select(candidates_);
       frame_size = WritePacket(traffic_class, now, buffer);
-      scheduler_.Charge(traffic_class, frame_size, candidates_, context_.topology.classes.minimum_shares);
+      scheduler_.Charge(traffic_class, frame_size, candidates_,
+                        context_.topology.classes.minimum_shares);
     }
     link_clock_.AdvanceTo(TimePoint(now - lead_time_));
     link_clock_.Append(link_rate_.GetExactTransferTime(static_cast<double>(frame_size)));

@@ -62,10 +62,9 @@ JobShape::JobShape(const WorkloadBuilder& builder) {
   data_count = options.data_count.value_or(
       std::max<size_t>(builder.host_count() / replica_size / expert_count, 1) * expert_count);
   if (replica_size * data_count > builder.host_count()) {
-    throw InputError(
-        fmt::format("--tp {}, --pp {} and --dp {} need {} hosts, but the topology has {}",
-                    tensor_count, stage_count, data_count, replica_size * data_count,
-                    builder.host_count()));
+    throw InputError(fmt::format(
+        "--tp {}, --pp {} and --dp {} need {} hosts, but the topology has {}", tensor_count,
+        stage_count, data_count, replica_size * data_count, builder.host_count()));
   }
   if (data_count % expert_count != 0) {
     throw InputError(fmt::format("--ep {} does not divide --dp {}", expert_count, data_count));
@@ -131,16 +130,20 @@ void TrainingJob::ChooseSizes(uint32_t step_count) {
   const double expert_count = shape_.expert_count;
   const double data_count = shape_.data_count;
   const double microbatch_count = shape_.microbatch_count;
-  const double ring_flows = schedule_.IsInOneServer(0, shape_.tensor_count - 1) ? 0 : 2 * (tensor_count - 1);
+  const double ring_flows =
+      schedule_.IsInOneServer(0, shape_.tensor_count - 1) ? 0 : 2 * (tensor_count - 1);
   const double pipeline_flows = shape_.stage_count > 1 ? 1 : 0;
-  const double pass_flows = shape_.layer_count * (ring_flows + 2 * (expert_count - 1)) + pipeline_flows;
+  const double pass_flows =
+      shape_.layer_count * (ring_flows + 2 * (expert_count - 1)) + pipeline_flows;
   WorkloadBuilder::CheckFlowCount(static_cast<double>(builder_.client_hosts.size()) * step_count *
                                   (2 * microbatch_count * pass_flows + 2 * (data_count - 1)));
 
   // On the busiest host link, in activations.
   const double pass_size =
-      (shape_.layer_count * (ring_flows + 2 * (expert_count - 1) * std::ranges::max(expert_shares_)) +
-       pipeline_flows) / tensor_count;
+      (shape_.layer_count *
+           (ring_flows + 2 * (expert_count - 1) * std::ranges::max(expert_shares_)) +
+       pipeline_flows) /
+      tensor_count;
   const double slot_count = microbatch_count + shape_.stage_count - 1;
   const double bytes_per_second = builder_.GetPayloadRate(builder_.client_hosts.front());
   const auto set_sizes_and_estimate_seconds = [&](double activation_bytes) {
@@ -154,8 +157,8 @@ void TrainingJob::ChooseSizes(uint32_t step_count) {
                          slot_count * (1 + kBackwardFactor) * ToSeconds(forward_time_));
   };
   if (builder_.options.size_bytes) {
-    builder_.duration =
-        FromSeconds(set_sizes_and_estimate_seconds(static_cast<double>(*builder_.options.size_bytes)));
+    builder_.duration = FromSeconds(
+        set_sizes_and_estimate_seconds(static_cast<double>(*builder_.options.size_bytes)));
     return;
   }
   // The estimate is linear in the size.
@@ -168,7 +171,8 @@ void TrainingJob::ChooseSizes(uint32_t step_count) {
         "that, or give --size",
         fixed_seconds, step_count));
   }
-  set_sizes_and_estimate_seconds(unit_seconds > 0 ? bytes_per_second * free_seconds / unit_seconds : 0);
+  set_sizes_and_estimate_seconds(unit_seconds > 0 ? bytes_per_second * free_seconds / unit_seconds
+                                                  : 0);
 }
 
 void TrainingJob::AddStep(uint32_t step) {
@@ -221,12 +225,15 @@ bool TrainingJob::TryAddPass(uint32_t stage_index) {
 void TrainingJob::AddLayer(Rank first_rank, Duration computing_time) {
   const Rank end_rank = first_rank + shape_.GetStageSize();
   const auto add_all_to_alls = [&](bool is_return) {
-    for (Rank rank = first_rank; rank < end_rank; rank += shape_.expert_count * shape_.tensor_count) {
-      for (uint32_t shard = 0; shard < shape_.tensor_count; ++shard) AddAllToAll(rank + shard, is_return);
+    for (Rank rank = first_rank; rank < end_rank;
+         rank += shape_.expert_count * shape_.tensor_count) {
+      for (uint32_t shard = 0; shard < shape_.tensor_count; ++shard)
+        AddAllToAll(rank + shard, is_return);
     }
   };
   add_all_to_alls(false);
-  for (Rank rank = first_rank; rank < end_rank; ++rank) schedule_.AddComputation(rank, computing_time);
+  for (Rank rank = first_rank; rank < end_rank; ++rank)
+    schedule_.AddComputation(rank, computing_time);
   add_all_to_alls(true);
   for (Rank rank = first_rank; rank < end_rank; rank += shape_.tensor_count) {
     AddAllReduce(rank, shape_.tensor_count, 1, activation_bytes_);
@@ -234,13 +241,15 @@ void TrainingJob::AddLayer(Rank first_rank, Duration computing_time) {
 }
 
 // A ring: reduce-scatter, then all-gather.
-void TrainingJob::AddAllReduce(Rank first_rank, uint32_t count, uint32_t stride, double size_bytes) {
+void TrainingJob::AddAllReduce(Rank first_rank, uint32_t count, uint32_t stride,
+                               double size_bytes) {
   std::vector<Transfer> transfers;
   for (uint32_t index = 0; index < count; ++index) {
     transfers.push_back({first_rank + index * stride, first_rank + (index + 1) % count * stride,
                          size_bytes / count});
   }
-  for (uint32_t exchange = 0; exchange < 2 * (count - 1); ++exchange) schedule_.AddExchange(transfers);
+  for (uint32_t exchange = 0; exchange < 2 * (count - 1); ++exchange)
+    schedule_.AddExchange(transfers);
 }
 
 void TrainingJob::AddAllToAll(Rank first_rank, bool is_return) {

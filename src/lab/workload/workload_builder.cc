@@ -50,7 +50,10 @@ double WorkloadBuilder::GetPayloadRate(HostIndex host) const {
 }
 
 Flow WorkloadBuilder::MakeFlow(HostIndex source, HostIndex destination) const {
-  return {.source = source, .destination = destination, .packet_bytes = packet_bytes_, .dscp = options.dscp.value_or(default_dscp_)};
+  return {.source = source,
+          .destination = destination,
+          .packet_bytes = packet_bytes_,
+          .dscp = options.dscp.value_or(default_dscp_)};
 }
 
 std::vector<Flow> WorkloadBuilder::DrawPermutation(std::vector<HostIndex> hosts) {
@@ -115,7 +118,8 @@ std::optional<double> WorkloadBuilder::FitFlowSize(std::span<const Flow> pattern
   return size == 0 ? std::nullopt : std::optional(static_cast<double>(size));
 }
 
-FlowIndex WorkloadBuilder::AddFlow(Flow flow, double size_bytes, std::span<const Dependency> after) {
+FlowIndex WorkloadBuilder::AddFlow(Flow flow, double size_bytes,
+                                   std::span<const Dependency> after) {
   flow.size_bytes = static_cast<uint64_t>(std::clamp(size_bytes, 1.0, 1e18));
   if (flow.rate_bps != 0) flow.rate_bps = std::max(std::round(flow.rate_bps), 1.0);
   ValidateFlow(flow, &topology);

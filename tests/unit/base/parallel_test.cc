@@ -12,7 +12,7 @@ TEST(ParallelTest, RunsEachIndexOnceAndReportsOnTheCallersThread) {
   std::vector<std::atomic<int>> call_counts(1000);
   const std::thread::id caller = std::this_thread::get_id();
   RunOnThreads(/*thread_count=*/4, call_counts.size(), [&](size_t index) { ++call_counts[index]; },
-      [&](size_t /*index*/) { EXPECT_EQ(std::this_thread::get_id(), caller); });
+               [&](size_t /*index*/) { EXPECT_EQ(std::this_thread::get_id(), caller); });
   for (const std::atomic<int>& count : call_counts) EXPECT_EQ(count, 1);
 }
 

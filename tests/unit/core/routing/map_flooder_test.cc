@@ -109,7 +109,8 @@ TEST(MapFlooderTest, DelayOfAProbeMakesNoEntryLookMoreRecent) {
   const TimePoint start_time(std::chrono::seconds(100));
   const auto get_time = [&](uint64_t timestamp) { return start_time + ProbeTicks(timestamp); };
   flooder.ResetPeer(0, kOtherLabel, start_time);
-  for (const uint64_t timestamp : {1000, 9000}) flooder.BuildUpdate(0, timestamp, get_time(timestamp));
+  for (const uint64_t timestamp : {1000, 9000})
+    flooder.BuildUpdate(0, timestamp, get_time(timestamp));
   uint64_t sequence = 0;
   for (const uint64_t echo : {0, 1000}) {
     std::array<uint8_t, kMaxMapEntrySize> buffer;

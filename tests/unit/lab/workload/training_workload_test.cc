@@ -39,13 +39,18 @@ class TrainingWorkload : public testing::Test {
 };
 
 TEST_F(TrainingWorkload, EachParallelismSendsItsBytes) {
-  const FlowTable flows = Generate({.tensor_count = 4, .stage_count = 2, .expert_count = 4,
-                                    .microbatch_count = 3, .layer_count = 2, .gradient_bytes = 8000}, 2);
+  const FlowTable flows = Generate({.tensor_count = 4,
+                                    .stage_count = 2,
+                                    .expert_count = 4,
+                                    .microbatch_count = 3,
+                                    .layer_count = 2,
+                                    .gradient_bytes = 8000},
+                                   2);
   double bytes = 0;
   for (const Flow& flow : flows.flows()) bytes += static_cast<double>(flow.size_bytes);
   constexpr double kLayerPassCount = 64 * 2 * 3 * 2;
-  const double step_bytes = kLayerPassCount * (6 * 12'000 + 2 * 9000) +
-                            32 * 2 * 3 * 12'000 + 64 * 14 * 1000;
+  const double step_bytes =
+      kLayerPassCount * (6 * 12'000 + 2 * 9000) + 32 * 2 * 3 * 12'000 + 64 * 14 * 1000;
   EXPECT_NEAR(bytes, 2 * step_bytes, flows.size());
   EXPECT_EQ(flows.job_names().size(), 2);
 }
@@ -74,9 +79,9 @@ TEST_F(TrainingWorkload, ThePipelineHasTheBubbleOfOneForwardOneBackward) {
 }
 
 TEST_F(TrainingWorkload, StepsFillTheDuration) {
-  const FlowTable flows = GenerateWorkload(
-      WorkloadKind::kTraining, topology_,
-      {.duration = seconds(4), .training = {.tensor_count = 4, .stage_count = 4}});
+  const FlowTable flows =
+      GenerateWorkload(WorkloadKind::kTraining, topology_,
+                       {.duration = seconds(4), .training = {.tensor_count = 4, .stage_count = 4}});
   const Duration time = ComputeCriticalPath(flows, [&](const Flow& flow) {
     return GetHostLinkRate(topology_, 0).GetTransferTime(static_cast<double>(flow.GetFrameBytes()));
   });
@@ -86,7 +91,8 @@ TEST_F(TrainingWorkload, StepsFillTheDuration) {
 TEST_F(TrainingWorkload, AServerCarriesItsOwnExchangesAndTheOthersStayOnTheirRail) {
   for (HostIndex server = 0; server < 16; ++server) {
     const HostIndex first = server / 4 * 16 + server % 4;
-    topology_.servers.push_back({std::to_string(server), {first, first + 4, first + 8, first + 12}});
+    topology_.servers.push_back(
+        {std::to_string(server), {first, first + 4, first + 8, first + 12}});
   }
   const FlowTable flows = Generate({.stage_count = 2, .forward_time = Duration::zero()});
   EXPECT_EQ(flows.size(), 32 * 2 * 2 + 64 * 14);
@@ -106,7 +112,8 @@ TEST_F(TrainingWorkload, TrafficBesideTheJobChangesNoOtherFlow) {
     const FlowTable flows = Generate({.data_count = 24, .beside = beside});
     std::vector<std::tuple<HostIndex, HostIndex, uint64_t, Duration>> rows;
     for (const Flow& flow : flows.flows()) {
-      if (flow.dscp == dscp) rows.emplace_back(flow.source, flow.destination, flow.size_bytes, flow.start);
+      if (flow.dscp == dscp)
+        rows.emplace_back(flow.source, flow.destination, flow.size_bytes, flow.start);
     }
     EXPECT_FALSE(rows.empty());
     return rows;
@@ -125,11 +132,13 @@ TEST_F(TrainingWorkload, TrafficBesideTheJobChangesNoOtherFlow) {
 TEST_F(TrainingWorkload, ACheckpointFillsItsWritersLinksAndARebuildOneRacks) {
   for (const WorkloadKind kind : {WorkloadKind::kCheckpoint, WorkloadKind::kRebuild}) {
     const bool is_rebuild = kind == WorkloadKind::kRebuild;
-    const FlowTable flows = GenerateWorkload(kind, topology_, {.load = 0.8, .duration = seconds(5)});
+    const FlowTable flows =
+        GenerateWorkload(kind, topology_, {.load = 0.8, .duration = seconds(5)});
     std::map<HostIndex, double> bits;
     for (const Flow& flow : flows.flows()) {
       EXPECT_NE(flow.source / 4, flow.destination / 4);
-      bits[is_rebuild ? flow.destination : flow.source] += 8.0 * static_cast<double>(flow.GetFrameBytes());
+      bits[is_rebuild ? flow.destination : flow.source] +=
+          8.0 * static_cast<double>(flow.GetFrameBytes());
     }
     EXPECT_EQ(bits.size(), is_rebuild ? 4 : 64);
     for (const auto& [host, bit_count] : bits) EXPECT_NEAR(bit_count / 100e6, 4, 0.01);
@@ -137,8 +146,10 @@ TEST_F(TrainingWorkload, ACheckpointFillsItsWritersLinksAndARebuildOneRacks) {
 }
 
 TEST_F(TrainingWorkload, RefusesShapesThatDoNotFit) {
-  EXPECT_THAT([&] { Generate({.tensor_count = 8, .stage_count = 16}); }, ThrowsInputError("need 128 hosts"));
-  EXPECT_THAT([&] { Generate({.data_count = 6, .expert_count = 4}); }, ThrowsInputError("does not divide"));
+  EXPECT_THAT([&] { Generate({.tensor_count = 8, .stage_count = 16}); },
+              ThrowsInputError("need 128 hosts"));
+  EXPECT_THAT([&] { Generate({.data_count = 6, .expert_count = 4}); },
+              ThrowsInputError("does not divide"));
   EXPECT_THAT([&] { Generate({}, 1'000'000); }, ThrowsInputError("the limit is"));
 }
 
