@@ -83,3 +83,20 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [simulated-cpu-time.md](simulated-cpu-time.md) | Virtual cores, batch costs and the overload check |
 | [wait-samples.md](wait-samples.md) | Recording where packets wait, and when the page names a fault |
 | [overload-service-limits.md](overload-service-limits.md) | Windows, requests and admission that follow what the fabric serves |
+| [time-breakdown.md](time-breakdown.md) | Where the main job's time goes, beside its limit |
+| [overload-stragglers.md](overload-stragglers.md) | A step's last flows under a shortage of CPU time |
+| [link-scheduler.md](link-scheduler.md) | One scheduler for each link |
+| [classes-at-the-edge.md](classes-at-the-edge.md) | Classes in admission, in the channels and at the host port |
+| [port-classes.md](port-classes.md) | Classes on TAP and stream ports |
+| [class-results.md](class-results.md) | Classes in results, and recording other programs |
+| [training-workloads.md](training-workloads.md) | Training jobs, and classes in the traffic hosts |
+| [transit-path.md](transit-path.md) | The receive arena and the forwarding table |
+| [tcp-runs.md](tcp-runs.md) | Large TCP segments as runs |
+| [sealing.md](sealing.md) | AES-GCM with a nonce that survives a snapshot |
+| [switch-moves.md](switch-moves.md) | Moving a switch, and fencing its old instance |
+| [live-reconfiguration.md](live-reconfiguration.md) | Changing a running process |
+| [graph.md](graph.md) | Drawing a fabric |
+| [rails.md](rails.md) | Several ports in one namespace |
+| [cni-plugin.md](cni-plugin.md) | The CNI plugin |
+| [dhcp.md](dhcp.md) | DHCP |
+| [ipv6-hosts.md](ipv6-hosts.md) | IPv6 hosts: a design, not yet built |

@@ -17,12 +17,10 @@ Custody stays at 1 until its records change.
 | Which topology is in force | A generation in the hello and in each map entry | Counts and hashes of the file |
 | The underlay's rate | A count of received bytes in each probe; zero, in one byte, within a machine | A history of sent probes at the sender, which cannot see losses in time |
 | Where a flow waited | Each switch's shared state | Fields in data records, which every packet would pay for |
+| Four traffic classes | A byte in the routed header: the class, the backlog bit, the sparse bit, and four bits that count reserved label slots. The class is also in the channel key and the custody record | The flag bytes, of which an acknowledgment's is full |
+| Runs of packets | One data record, sequence and custody record for [a large TCP segment](tcp-runs.md) | |
+| Forwarding without a copy | [Label slots](transit-path.md) that the sender reserves in the record | A block of descriptors in front of the payloads, estimated to save 2.7% |
+| 254 links for each switch | A port index stays [one byte](wide-switches.md) | |
+| A nonce that survives a snapshot | [8 more bytes](sealing.md) in a sealed header | |
 
-Reserved, and not yet built:
-
-| Need | Where it goes |
-|---|---|
-| Four traffic classes | Two bits of each routed record, of the channel key, and of the custody record. An acknowledgment's flag byte is full, and a data record's has one free bit, so the class needs a byte of its own in the routed header |
-| Runs of packets | A packet count in the data record; one sequence and one custody record for a run |
-| Descriptors | The routed header and the data header move in front of all payloads of a datagram, unchanged in content |
-| 254 links for each switch | A port index stays one byte. The map's body gets a varint size, and port sets lose their raw 64-bit form |
+Not yet laid out: queries through the fabric, runs of a stream host's packets, and IPv6 addresses.

@@ -30,7 +30,7 @@ The mean flight failed because the windows also differ between ToRs.
 
 On four smaller shapes that were not used for tuning, the last flow went from 2.51 to 2.04, 2.80 to 2.63, 2.61 to 2.66 and 2.06 to 2.15 s. So in three of them another cause remains, which was not traced.
 
-On 32 real cores the long tail fell from 1.0, 0.3 and 1.2 s to 0.3, 0.4 and 0.4, which is that of 0.4.0. The step took 3.4, 4.5 and 3.6 s against 0.4.0's 3.4, 3.0 and 3.0, so what remains is CPU time. The hypervisor withheld 12% of the slowest run.
+On 32 real cores the long tail fell from 1.0, 0.3 and 1.2 s to 0.3, 0.4 and 0.4; that of 0.4.0 is 0.1 to 0.3. The step took 3.4, 4.5 and 3.6 s against 0.4.0's 3.4, 3.0 and 3.0, so what remains is CPU time. The hypervisor withheld 12% of the slowest run.
 
 **Cost:** of 64 seeds of the campaign's `overload` variant, 9 fail instead of 7. The two new ones take one or two healthy links down, with about the same goodput; one has the same resent share as before.
 

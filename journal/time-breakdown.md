@@ -29,3 +29,22 @@ Kernel time is nearly all socket calls and wake-ups, so it stands for sending. A
 - **A step is limited by CPU time**, at 2.4 to 4 times its limit. A packet costs 27 to 33 µs where the relays take 11, and over half of that is in the kernel. So each switch must do less for each packet and each wake-up.
 - **The step's long tail is a quarter of its time**, about twice that of 0.4.0 in these few runs. The last racks have no more work and hardly a slower core, and a fifth of the cores' time is idle, so they wait for the protocol: windows and timers that follow the probe period.
 - One step at 20 Mbit/s left the cores half idle. It was not traced.
+
+## After classes, round-trip control and the receive arena
+
+The step at 5 Mbit/s again, alternating with 0.4.0. The hypervisor withheld at most 3% of a step, except 12% in the run with a star.
+
+| | 0.4.0, six runs | 1d73b25e | d044a2b9, with [fair overload limits](overload-stragglers.md) |
+|---|---|---|---|
+| Time, s; the limit is 1.93 | 2.56 to 3.38 | 4.09, 3.10, 4.35 | 3.38, 4.47\*, 3.59 |
+| Racks done, 50%; s | 2.26 to 3.01 | 2.87, 2.67, 2.89 | 2.94, 3.73\*, 2.89 |
+| Racks done, 90%; s | 2.38 to 3.19 | 3.11, 2.84, 3.16 | 3.10, 4.08\*, 3.19 |
+| Long tail, s | 0.12 to 0.28 | **0.98, 0.26, 1.19** | 0.28, 0.39, 0.40 |
+| Cores: user, kernel, idle; % | 38 to 42, 47 to 51, 7 to 14 | 40 to 41, 45 to 47, 11 to 15 | 35 to 41, 40 to 50, 9 to 12 |
+| A switch waits for a core, % | 27 to 35 | 38 to 45 | 44 to 48 |
+| Why the last were last | Their ToRs waited a fifth to a third longer for a core | Single flows, which the overload limits had starved | Their ToRs waited up to a fifth longer for a core |
+
+The guess above about the long tail was wrong: the overload limits made it.
+
+**What stands in the way** is CPU time for each packet. The cores are 86 to 91% busy where little is stolen. A packet of the reference swing takes 25.8, 30.6\* and 26.2 µs at d044a2b9, against 22.4, 24.4 and 22.0 for 0.4.0 and 11 for bare relays, so the new features have cost more than the
+arena saved. The ToRs take half of that: 7 µs in user space and 5 in the kernel. They wake a third more often than in 0.4.0, and the fabric sends a tenth more datagrams; neither has been traced.
