@@ -28,7 +28,7 @@ def test_topology_for_several_machines_has_a_key_file_and_explicit_intervals():
 
 @pytest.mark.parametrize("options, message", [
     (["--pods=2"], "--tors-per-pod"),
-    (["--preset=large"], "unknown preset"),
+    (["--preset=huge"], "unknown preset"),
     (["--preset=small", "--pods=1000000"], "from 1 to 254"),
     (["--preset=small", "--link-rate=100"], "such as 100Mbit"),
     (["--preset=small", "--base-port=65530"], "leaves no UDP port"),
