@@ -66,6 +66,9 @@ Three steps go beyond "the flow waited at the fault". Each starts from a sampled
 | It needs 50% | 1,366 | 98.5% | 93.5% | 74.7% |
 | A plane that is dead at another hop counts as lost capacity (c0e2518e, removed) | 1,649 | 97.6% | 90.5% | 82.5% |
 
+A completion notice was at first excluded from the backlog, because it competes with the flows of the opposite direction. With `bursts` on `small` and a ToR paused for 0.4 s (simulated), a flow from that rack owed 99% of its delay of 679 ms
+to the pause, but named its source's link: its notice waited for 321 ms behind the backlog to that rack. The notice now has its own competitors, and the pause gets 423 ms. In 16 other runs with such a pause (`bursts` and `storage`, seeds 11 to 18), none of 434 rows changed its cause.
+
 What is still missed is mostly indirect: a fault in another pod moves traffic onto the flow's path, or changes an `ecmp` or `letflow` collision. What is still wrong is mostly one of two faults that take the same capacity, so that removing one gains nothing.
 
 ## Result

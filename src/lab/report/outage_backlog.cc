@@ -31,31 +31,38 @@ OutageBacklog::OutageBacklog(const Topology& topology, std::span<const Incident>
                     Duration::zero());
   };
   const std::vector<RackId> racks = ListHostRacks(topology);
-  for (const FlowResult& other : flows) {
-    const HostIndex host = stop_->target == source_rack ? other.source : other.destination;
-    if (racks[host] != stop_->target || &other == &flow || !other.is_completed() ||
-        other.finish <= flow.start || other.start >= flow.finish) {
-      continue;
+  const auto list_competitors = [&](HostIndex source, HostIndex destination) {
+    std::vector<Competitor> competitors;
+    for (const FlowResult& other : flows) {
+      const HostIndex host = stop_->target == racks[source] ? other.source : other.destination;
+      if (racks[host] != stop_->target || &other == &flow || !other.is_completed() ||
+          other.finish <= flow.start || other.start >= flow.finish) {
+        continue;
+      }
+      // The stop moved the ends of both flows by the time for which it held them.
+      Duration backlog_time = other.finish - (get_held_time(other) - get_held_time(flow));
+      if (get_held_time(other) > Duration::zero()) {
+        backlog_time = std::min(backlog_time, other.start + kUsualSlowdown * other.ideal_time);
+      }
+      competitors.push_back({{other.start, other.finish},
+                             backlog_time,
+                             other.source == source,
+                             other.destination == destination});
     }
-    // The stop moved the ends of both flows by the time for which it held them.
-    Duration backlog_time = other.finish - (get_held_time(other) - get_held_time(flow));
-    if (get_held_time(other) > Duration::zero()) {
-      backlog_time = std::min(backlog_time, other.start + kUsualSlowdown * other.ideal_time);
-    }
-    competitors_.push_back({{other.start, other.finish},
-                            backlog_time,
-                            other.source == flow.source,
-                            other.destination == flow.destination});
-  }
+    return competitors;
+  };
+  data_competitors_ = list_competitors(flow.source, flow.destination);
+  notice_competitors_ = list_competitors(flow.destination, flow.source);
 }
 
 Wait OutageBacklog::AttributeWait(Wait wait, Duration time) const {
   const CauseKind kind = wait.site.kind;
   const bool is_queue = kind <= CauseKind::kFabricLink || kind == CauseKind::kDestinationLink;
-  if (stop_ == nullptr || time < stop_->end || !is_queue || wait.site.is_notice) return wait;
+  if (stop_ == nullptr || time < stop_->end || !is_queue) return wait;
   double total_count = 0;
   double backlog_count = 0;
-  for (const Competitor& competitor : competitors_) {
+  for (const Competitor& competitor :
+       wait.site.is_notice ? notice_competitors_ : data_competitors_) {
     if (time < competitor.life.begin || time >= competitor.life.end ||
         (kind == CauseKind::kSourceLink && !competitor.has_same_source) ||
         (kind == CauseKind::kDestinationLink && !competitor.has_same_destination)) {

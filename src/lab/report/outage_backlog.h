@@ -27,7 +27,9 @@ class OutageBacklog {
   // The longest that began before the flow's end, and whose backlog can have reached its start.
   const Incident* stop_ = nullptr;
   // The flows from the stopped rack if the flow is from it, and otherwise those to it.
-  std::vector<Competitor> competitors_;
+  std::vector<Competitor> data_competitors_;
+  // The same for the flow's completion notice, which travels in the opposite direction.
+  std::vector<Competitor> notice_competitors_;
 };
 
 }  // namespace suvi
