@@ -77,12 +77,20 @@ def test_dead_spine_is_named_only_for_flows_that_it_slowed(tmp_path: Path) -> No
 def test_delayed_link_is_named_only_for_flows_that_it_slowed(tmp_path: Path) -> None:
     experiment = Experiment(tmp_path, ["--preset=small"],
                             ["storage", "--load=0.7", "--duration=1s"])
-    run = read_run(experiment.simulate("run", ["0,set-delay,agg-2-1:spine-1-0,20ms"]))
     control_times = read_times(experiment.simulate("control"))
-    flows = [flow for flow in list_flows(run) if list_faults(flow)]
-    assert flows
-    for flow in flows:
-        assert flow["fct_s"] - control_times[flow["id"]] > 0.005
+
+    def measure_added_times(name: str, links: Sequence[str]) -> list[float]:
+        """Delays `links`, and returns `fct_s` minus the control's for flows that name a fault."""
+        run = read_run(experiment.simulate(name, [f"0,set-delay,{link},20ms" for link in links]))
+        return [flow["fct_s"] - control_times[flow["id"]]
+                for flow in list_flows(run) if list_faults(flow)]
+
+    # The fabric routes around one delayed link, but not around all uplinks of a ToR.
+    avoidable_s = measure_added_times("avoidable", ["agg-2-1:spine-1-0"])
+    unavoidable_s = measure_added_times(
+        "unavoidable", [f"tor-2-1:agg-2-{plane}" for plane in range(4)])
+    assert unavoidable_s
+    assert min(avoidable_s + unavoidable_s) > 0.005
 
 
 def test_pause_is_named_for_the_long_flows_of_its_rack(tmp_path: Path) -> None:
