@@ -80,7 +80,7 @@ def test_packet_for_an_absent_host_does_not_block_a_prefix_move(make_fabric,
                            "300s" if is_interrupted else "3s", stdout=subprocess.PIPE)
     try:
         if is_interrupted:
-            wait_for_line(command, "tor-0-0 reconfigured")
+            wait_for_line(command, "tor-0-0 updated")
             # The wait for the packet begins a few probe periods later.
             time.sleep(1)
             command.terminate()
