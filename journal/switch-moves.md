@@ -29,14 +29,23 @@ A switch's address was part of its identity, so a dead machine could be replaced
 | `--variant moves`, seed 525 | A session without an echo never expires, so its switch sent no hello and got no notice | It sends hellos once the link is removed |
 | `--variant moves`, 8 of 7,465 seeds | After a move, its rollback and the move again, the ends of a link were confirmed in different sessions. The link stayed down until `hold_timeout` | A new endpoint ends the port's session |
 
-## An open bug
+## A duplicate during a rollback
 
-`--variant moves` finds a duplicate in seeds 8015969 and 8019501, both during a rollback. In the first, the new instance of a ToR takes an egress channel, the rollback gives the egress ToR a new process, and the old instance takes the channel back. The egress ToR had saved that owner's window only in memory, so it writes an unconfirmed packet again.
+`--variant moves` found a duplicate in 9 of about 87,100 seeds, all during a rollback. In seed 8015969, the new instance of a ToR takes an egress channel, the rollback gives the egress ToR a new process, and the old instance takes the channel back. The egress ToR had saved that owner's window only in memory, so it wrote an unconfirmed packet again.
 
-The fix is to store saved windows in the delivery log, which changes the custody file. Two cheaper ones are incomplete:
+| Option | Result |
+|---|---|
+| Silence the new instance until its move is published | A spare that starts with `up` knows of no move |
+| A sender gives up its packets when it is refused as the owner | It cannot tell whether a copy was accepted if no report has arrived |
+| Store the replaced owners, and refuse them for good | The rollback makes the old instance the current one again |
+| Copy a window into the log at the takeover | The replaced owner's queued packets are written after that |
+| **The delivery log keeps a window for each owner** | Chosen |
 
-- **Silence the new instance until its move is published.** A spare that starts with `up` knows of no move.
-- **Let a sender give up its packets when it is refused as the owner.** It cannot tell whether a copy was accepted if no report has arrived.
+A takeover marks the previous owner's record as replaced, in the commit that writes the next owner's, and leaves its bits in place. Each frame of a write names its window, so a replaced owner's queued packet is resolved like any other, also after a kill. The windows in memory are gone; only the set of those queued packets remains, and it ends with the process, as they do.
+
+A takeover by a new owner now needs one free record, and waits while the custody memory has none. A channel keeps four replaced windows, as before, so an instance that returns after five other incarnations can still repeat a packet.
+
+The tests are `RolledBackMoveRepeatsNoPacket` and `CustodyTest.ReplacedOwnersWindowSurvivesARestart`, with the two after it.
 
 ## Two keys
 

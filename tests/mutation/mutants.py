@@ -312,7 +312,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(CUSTODY, "std::max<size_t>(identity.rack_count,", "std::max<size_t>(0,"),
     ],
     "recovery_keeps_resolved_sequences": [
-        Edit(DELIVERY, "    SetBit(channel, sequence);", ""),
+        Edit(DELIVERY, "    SetBit(window, sequence);", ""),
     ],
     "recovery_reuses_no_sequence": [
         Edit(RESTORE, "custody.header().sequences.end + kSequenceWindow", "1"),

@@ -40,7 +40,7 @@ void AllocateDeliveryChunks(const SwitchConfig& config, CustodyMemory& memory,
   constexpr size_t kRecordsPerChunk = kSlotsPerChunk[kDeliverySizeClass];
   IdentityRecord identity = GetHeader(memory).identity;
   const size_t record_count =
-      std::max(ExtendIdentity(identity, config) + contents.delivery_block_count,
+      std::max(ExtendIdentity(identity, config) + contents.extra_delivery_record_count,
                contents.delivery_slots.size());
   const size_t capacity = contents.chunk_indexes[kDeliverySizeClass].size() * kRecordsPerChunk;
   if (record_count <= capacity) return;

@@ -123,19 +123,21 @@ struct EgressChannelKey {
   TrafficClass traffic_class = kDefaultClass;
 };
 
-// Sequences that an egress channel has resolved. The channel's one record without bits says that
-// all below `sequence` are. In its other records, bit N stands for `sequence` + N.
+// Sequences that an egress channel has resolved for `owner`. That window's one record without bits
+// says that all below `sequence` are. In its other records, bit N stands for `sequence` + N.
 struct DeliveryRecord {
   [[nodiscard]] EgressChannelKey key() const { return {source_rack, port, traffic_class}; }
 
   uint64_t sequence = 0;
   uint64_t bits = 0;
-  // The number of the commit that gave the channel to `owner`. Older records are void.
+  // The number of the commit that last gave the channel to `owner`.
   uint64_t generation = 0;
   Incarnation owner = 0;
   RackId source_rack = 0;
   HostPortIndex port = 0;
-  TrafficClass traffic_class : 7 = 0;
+  TrafficClass traffic_class : 6 = 0;
+  // The channel has another owner now.
+  uint8_t is_replaced : 1 = 0;
   // See Egress::SealChannel.
   uint8_t is_sealed : 1 = 0;
 };
@@ -151,10 +153,12 @@ struct WriteRecord {
 };
 
 struct FrameEntry {
-  // The channel's, before the write. Zero if the frame resolves no sequence.
+  // The window's, before the write. Zero if the frame resolves no sequence.
   uint64_t cumulative;
   // The packet's sequence minus `cumulative`.
-  uint32_t distance : 24;
+  uint32_t distance : 21;
+  // Zero for the channel's owner, and N for its Nth most recently replaced one.
+  uint32_t window_index : 3;
   // Zero for a gateway frame.
   uint32_t packet_count : 6;
   uint32_t traffic_class : 2;

@@ -33,7 +33,8 @@ uint64_t ScanSlots(const uint8_t* base, uint32_t size_class, CustodyContents& co
       digest += HashRecord(base, offset);
       if (size_class == kDeliverySizeClass) {
         contents.delivery_slots.push_back(slot);
-        if (LoadRecord<DeliveryRecord>(base + offset).bits != 0) ++contents.delivery_block_count;
+        const auto record = LoadRecord<DeliveryRecord>(base + offset);
+        if (record.bits != 0 || record.is_replaced) ++contents.extra_delivery_record_count;
         continue;
       }
       contents.packet_slots.push_back(slot);

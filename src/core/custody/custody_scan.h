@@ -17,8 +17,8 @@ struct CustodyContents {
   // In ascending order.
   std::vector<Slot> delivery_slots;
   std::vector<Slot> packet_slots;
-  // The delivery records that have bits.
-  size_t delivery_block_count = 0;
+  // The delivery records that have bits or a replaced owner.
+  size_t extra_delivery_record_count = 0;
   size_t max_packet_size = 0;
 };
 

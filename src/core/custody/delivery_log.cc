@@ -9,6 +9,8 @@ namespace suvi {
 namespace {
 
 constexpr uint64_t kBlockSize = 64;
+// For each channel. Bounds the memory for a ToR that keeps starting without its state.
+constexpr size_t kMaxReplacedWindowCount = 4;
 
 uint64_t GetBlockStart(uint64_t sequence) { return sequence - sequence % kBlockSize; }
 
@@ -18,6 +20,7 @@ EgressChannelKey GetChannelKey(HostPortIndex port, const FrameEntry& frame) {
 
 bool IsSuccessor(const FrameEntry& next, const FrameEntry& frame) {
   return next.source_rack == frame.source_rack && next.traffic_class == frame.traffic_class &&
+         next.window_index == frame.window_index &&
          next.cumulative + next.distance == frame.cumulative + frame.distance + 1;
 }
 
@@ -33,87 +36,153 @@ DeliveryLog::DeliveryLog(Custody& custody, SwitchCounters& counters)
   for (const Slot slot : slots) {
     DeliveryRecord* record = GetRecord(slot);
     if (record->bits != 0) continue;
-    GetChannel(record->key()).record = record;
-    ++channel_count_;
+    const Window window{.record = record, .slot_index = slot.index};
+    if (record->is_replaced) {
+      replaced_windows_[&GetChannel(record->key())].push_back(window);
+      ++replaced_window_count_;
+    } else {
+      GetChannel(record->key()) = window;
+      ++channel_count_;
+    }
+  }
+  for (auto& [current, windows] : replaced_windows_) {
+    std::ranges::sort(windows, std::greater(),
+                      [](const Window& window) { return window.record->generation; });
   }
   for (const Slot slot : slots) {
-    DeliveryRecord* record = GetRecord(slot);
-    Channel& channel = GetChannel(record->key());
-    if (record->generation != channel.record->generation) {
+    const DeliveryRecord* record = GetRecord(slot);
+    if (record->bits == 0) continue;
+    if (Window* window = FindWindow(record->key(), record->owner)) {
+      blocks_.emplace(BlockKey{window->record, record->sequence}, slot);
+      ++window->block_count;
+    } else {
       EraseBlock(slot);
-    } else if (record->bits != 0) {
-      blocks_.emplace(BlockKey{&channel, record->sequence}, slot);
-      ++channel.block_count;
     }
   }
   if (!Reserve(0)) throw OperationError(Custody::kNoSpaceMessage);
 }
 
-void DeliveryLog::SetOwner(EgressChannelKey key, Incarnation owner, uint64_t cumulative) {
-  Channel& channel = GetChannel(key);
-  if (channel.record == nullptr) {
-    channel.record = GetRecord(custody_.slots().Allocate(kDeliverySizeClass));
-    ++channel_count_;
+DeliveryLog::Window* DeliveryLog::FindWindow(EgressChannelKey key, Incarnation owner) {
+  Window& current = GetChannel(key);
+  if (current.record != nullptr && current.record->owner == owner) return &current;
+  const auto replaced = replaced_windows_.find(&current);
+  if (replaced == replaced_windows_.end()) return nullptr;
+  for (Window& window : replaced->second) {
+    if (window.record->owner == owner) return &window;
   }
-  transaction_.Write(channel.record, DeliveryRecord{.sequence = cumulative,
-                                                    .generation = transaction_.number(),
-                                                    .owner = owner,
-                                                    .source_rack = key.source_rack,
-                                                    .port = key.port,
-                                                    .traffic_class = key.traffic_class});
+  return nullptr;
+}
+
+bool DeliveryLog::ReserveWindow(EgressChannelKey key, Incarnation owner, size_t packet_count) {
+  const bool has_slot = GetChannel(key).record == nullptr ? channel_count_ < channels_.size()
+                                                          : FindWindow(key, owner) != nullptr;
+  return has_slot || Reserve(packet_count + 1);
+}
+
+// Leaves the transaction open, and `current` with the window of `owner` or without a record.
+void DeliveryLog::ReplaceWindow(Window& current, Incarnation owner) {
+  std::vector<Window>& windows = replaced_windows_[&current];
+  Window next;
+  const auto returning =
+      std::ranges::find(windows, owner, [](const Window& window) { return window.record->owner; });
+  if (returning != windows.end()) {
+    next = *returning;
+    windows.erase(returning);
+  } else if (windows.size() == kMaxReplacedWindowCount) {
+    // After a kill between these calls, the next process erases the remaining blocks.
+    EraseBlock({.size_class = kDeliverySizeClass, .index = windows.back().slot_index});
+    EraseBlocksBelow(windows.back(), UINT64_MAX);
+    windows.pop_back();
+  } else {
+    ++replaced_window_count_;
+  }
+  DeliveryRecord record = *current.record;
+  record.is_replaced = 1;
+  transaction_.Write(current.record, record);
+  windows.insert(windows.begin(), std::exchange(current, next));
+}
+
+uint64_t DeliveryLog::SetOwner(EgressChannelKey key, Incarnation owner, uint64_t base) {
+  Window& window = GetChannel(key);
+  if (window.record == nullptr) {
+    ++channel_count_;
+  } else if (window.record->owner != owner) {
+    ReplaceWindow(window, owner);
+  }
+  uint64_t cumulative = base;
+  if (window.record == nullptr) {
+    const Slot slot = custody_.slots().Allocate(kDeliverySizeClass);
+    window = {.record = GetRecord(slot), .slot_index = slot.index};
+  } else {
+    const uint64_t sealed_count = window.record->is_sealed ? kSequenceWindow : 0;
+    cumulative = SkipResolved(window, std::max(base, window.record->sequence + sealed_count));
+  }
+  transaction_.Write(window.record, DeliveryRecord{.sequence = cumulative,
+                                                   .generation = transaction_.number(),
+                                                   .owner = owner,
+                                                   .source_rack = key.source_rack,
+                                                   .port = key.port,
+                                                   .traffic_class = key.traffic_class});
   transaction_.Commit();
-  EraseBlocksBelow(channel, UINT64_MAX);
+  EraseBlocksBelow(window, cumulative);
+  return cumulative;
+}
+
+void DeliveryLog::FindReplacedWindow(EgressChannelKey key, Incarnation owner, FrameEntry& frame) {
+  const Window* window = FindWindow(key, owner);
+  if (window == nullptr) return;
+  frame.window_index = 1 + (window - replaced_windows_.at(&GetChannel(key)).data());
+  frame.cumulative = window->record->sequence;
 }
 
 void DeliveryLog::Seal(EgressChannelKey key, uint64_t cumulative) {
-  Channel& channel = GetChannel(key);
-  DeliveryRecord record = *channel.record;
+  Window& window = GetChannel(key);
+  DeliveryRecord record = *window.record;
   record.sequence = std::max(record.sequence, cumulative);
   record.is_sealed = 1;
-  transaction_.Write(channel.record, record);
+  transaction_.Write(window.record, record);
   transaction_.Commit();
-  EraseBlocksBelow(channel, record.sequence);
+  EraseBlocksBelow(window, record.sequence);
 }
 
-void DeliveryLog::Resolve(EgressChannelKey key, uint64_t cumulative, uint64_t sequence) {
-  Channel& channel = GetChannel(key);
-  DeliveryRecord record = *channel.record;
+void DeliveryLog::ResolveInWindow(Window& window, uint64_t cumulative, uint64_t sequence) {
+  DeliveryRecord record = *window.record;
   record.sequence = std::max(record.sequence, cumulative);
   if (sequence == record.sequence) {
-    record.sequence = channel.block_count == 0 ? sequence + 1 : SkipResolved(channel, sequence + 1);
+    record.sequence = window.block_count == 0 ? sequence + 1 : SkipResolved(window, sequence + 1);
   } else if (sequence > record.sequence) {
-    SetBit(channel, sequence);
+    SetBit(window, sequence);
   }
-  if (record.sequence != channel.record->sequence) transaction_.Write(channel.record, record);
+  if (record.sequence != window.record->sequence) transaction_.Write(window.record, record);
   transaction_.Commit();
-  if (channel.block_count > 0) EraseBlocksBelow(channel, record.sequence);
+  if (window.block_count > 0) EraseBlocksBelow(window, record.sequence);
 }
 
-void DeliveryLog::SetBit(Channel& channel, uint64_t sequence) {
-  const auto [block, is_new] = blocks_.try_emplace({&channel, GetBlockStart(sequence)});
+void DeliveryLog::SetBit(Window& window, uint64_t sequence) {
+  const auto [block, is_new] = blocks_.try_emplace({window.record, GetBlockStart(sequence)});
   if (is_new) {
     block->second = custody_.slots().Allocate(kDeliverySizeClass);
-    ++channel.block_count;
+    ++window.block_count;
   }
-  DeliveryRecord record = *channel.record;
+  DeliveryRecord record = *window.record;
   record.sequence = GetBlockStart(sequence);
   record.bits = GetRecord(block->second)->bits | uint64_t{1} << sequence % kBlockSize;
   transaction_.Write(GetRecord(block->second), record);
 }
 
-uint64_t DeliveryLog::SkipResolved(const Channel& channel, uint64_t sequence) const {
+uint64_t DeliveryLog::SkipResolved(const Window& window, uint64_t sequence) const {
   while (true) {
     const uint64_t start = GetBlockStart(sequence);
-    const auto block = blocks_.find({&channel, start});
+    const auto block = blocks_.find({window.record, start});
     if (block == blocks_.end()) return sequence;
     sequence += std::countr_one(GetRecord(block->second)->bits >> sequence % kBlockSize);
     if (sequence < start + kBlockSize) return sequence;
   }
 }
 
-void DeliveryLog::EraseBlocksBelow(Channel& channel, uint64_t end) {
-  auto block = blocks_.lower_bound({&channel, 0});
-  for (size_t& count = channel.block_count; count > 0; --count) {
+void DeliveryLog::EraseBlocksBelow(Window& window, uint64_t end) {
+  auto block = blocks_.lower_bound({window.record, 0});
+  for (uint32_t& count = window.block_count; count > 0; --count) {
     if (block->first.second + std::bit_width(GetRecord(block->second)->bits) > end) return;
     EraseBlock(block->second);
     block = blocks_.erase(block);
@@ -167,7 +236,9 @@ void DeliveryLog::FinishWrite(HostPortIndex port, std::span<const FrameEntry> fr
          ++index) {
       ++frame.cumulative;
     }
-    Resolve(GetChannelKey(port, frame), frame.cumulative, frame.cumulative + frame.distance);
+    Window* window = &GetChannel(GetChannelKey(port, frame));
+    if (frame.window_index != 0) window = &replaced_windows_.at(window).at(frame.window_index - 1);
+    ResolveInWindow(*window, frame.cumulative, frame.cumulative + frame.distance);
   }
   const auto count_packets = [](std::span<const FrameEntry> entries) {
     size_t count = 0;
@@ -232,11 +303,27 @@ void DeliveryLog::ApplyProgress(HostPortIndex port, std::span<const FrameEntry> 
 
 std::vector<DeliveryRecord> DeliveryLog::ListRecords() const {
   std::vector<DeliveryRecord> records;
-  channels_.ForEachElement([&](const Channel& channel) {
-    if (channel.record != nullptr) records.push_back(*channel.record);
+  channels_.ForEachElement([&](const Window& window) {
+    if (window.record != nullptr) records.push_back(*window.record);
   });
+  for (const auto& [current, windows] : replaced_windows_) {
+    for (const Window& window : windows) records.push_back(*window.record);
+  }
   for (const auto& [key, slot] : blocks_) records.push_back(*GetRecord(slot));
   return records;
+}
+
+std::vector<uint64_t> DeliveryLog::ListResolved(EgressChannelKey key) {
+  const Window& window = GetChannel(key);
+  std::vector<uint64_t> sequences;
+  auto block = blocks_.lower_bound({window.record, 0});
+  for (size_t count = window.block_count; count > 0; --count, ++block) {
+    const DeliveryRecord& record = *GetRecord(block->second);
+    for (uint64_t bits = record.bits; bits != 0; bits &= bits - 1) {
+      sequences.push_back(record.sequence + std::countr_zero(bits));
+    }
+  }
+  return sequences;
 }
 
 }  // namespace suvi

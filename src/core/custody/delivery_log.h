@@ -12,6 +12,9 @@ namespace suvi {
 // Stores which sequences each egress channel has resolved, so that no process of this incarnation
 // writes a packet twice. It stores no packet: the ingress ToR keeps each until it is resolved.
 //
+// A channel has a window of sequences for its owner, and keeps those of its last few replaced
+// owners: one can return if its ToR runs on two machines.
+//
 // A write to a host is committed before it happens, as a list of frames. Applying its result is
 // idempotent, so after a kill the next process does it with the same code, from WriteProgress.
 class DeliveryLog {
@@ -24,21 +27,25 @@ class DeliveryLog {
   // sequences. Returns false if the memory is exhausted. Other packets need no space.
   bool Reserve(size_t packet_count) {
     return custody_.slots().Reserve(kDeliverySizeClass, std::max(channels_.size(), channel_count_) +
+                                                            replaced_window_count_ +
                                                             blocks_.size() + packet_count);
   }
-  // The same, with room for the record of a channel that has none yet.
-  bool ReserveChannel(size_t packet_count) {
-    return channel_count_ < channels_.size() || Reserve(packet_count + 1);
-  }
+  // The same, with room for SetOwner(key, owner).
+  bool ReserveWindow(EgressChannelKey key, Incarnation owner, size_t packet_count);
 
   void PrefetchChannel(EgressChannelKey key) { PrefetchLine(&GetChannel(key)); }
 
-  // Starts the channel over, with everything below `cumulative` resolved.
-  void SetOwner(EgressChannelKey key, Incarnation owner, uint64_t cumulative);
+  // Makes the window of `owner` the current one, resolves all its sequences below `base` and those
+  // that a seal covers, and returns its cumulative sequence.
+  uint64_t SetOwner(EgressChannelKey key, Incarnation owner, uint64_t base);
   // Resolves all sequences below `cumulative`, and marks the channel until the next SetOwner.
   void Seal(EgressChannelKey key, uint64_t cumulative);
   // Resolves `sequence`, and all below `cumulative`.
-  void Resolve(EgressChannelKey key, uint64_t cumulative, uint64_t sequence);
+  void Resolve(EgressChannelKey key, uint64_t cumulative, uint64_t sequence) {
+    ResolveInWindow(GetChannel(key), cumulative, sequence);
+  }
+  // Sets window_index and cumulative for a packet of a replaced owner, if its window remains.
+  void FindReplacedWindow(EgressChannelKey key, Incarnation owner, FrameEntry& frame);
 
   void BeginWrite(HostPortIndex port, std::span<const FrameEntry> frames);
   // `frames` are the first of those from BeginWrite. The host has them, apart from the last
@@ -48,21 +55,30 @@ class DeliveryLog {
   // Does nothing unless the previous process was killed between those two calls.
   void FinishInterruptedWrite(const WriteProgress& progress);
 
-  // Those without bits come first, and a channel's others ascend.
+  // Those of the channels' owners without bits come first.
   [[nodiscard]] std::vector<DeliveryRecord> ListRecords() const;
+  // The sequences of the channel's owner that were resolved out of order, ascending.
+  [[nodiscard]] std::vector<uint64_t> ListResolved(EgressChannelKey key);
 
  private:
-  struct Channel {
+  struct Window {
     DeliveryRecord* record = nullptr;
-    size_t block_count = 0;
+    uint32_t block_count = 0;
+    // Of `record`.
+    uint32_t slot_index = 0;
   };
 
-  // With the first of the 64 sequences in one record.
-  using BlockKey = std::pair<const Channel*, uint64_t>;
+  // Window::record, and the first of the 64 sequences in one record.
+  using BlockKey = std::pair<const DeliveryRecord*, uint64_t>;
 
-  Channel& GetChannel(EgressChannelKey key) {
+  // Returns the window of the channel's owner.
+  Window& GetChannel(EgressChannelKey key) {
     return channels_.GetElement(key.traffic_class, key.source_rack * port_count_ + key.port);
   }
+  // Returns null if the channel has no window for `owner`.
+  Window* FindWindow(EgressChannelKey key, Incarnation owner);
+  void ReplaceWindow(Window& current, Incarnation owner);
+  void ResolveInWindow(Window& window, uint64_t cumulative, uint64_t sequence);
   [[nodiscard]] DeliveryRecord* GetRecord(Slot slot) const {
     return reinterpret_cast<DeliveryRecord*>(custody_.slots().GetRecord(slot));
   }
@@ -70,19 +86,22 @@ class DeliveryLog {
   void StoreWriteSummary(HostPortIndex port, std::span<const FrameEntry> frames);
   void ApplyProgress(HostPortIndex port, std::span<const FrameEntry> listed_frames,
                      const WriteProgress& progress);
-  void SetBit(Channel& channel, uint64_t sequence);
+  void SetBit(Window& window, uint64_t sequence);
   // Returns the first sequence from `sequence` on whose bit is not set.
-  [[nodiscard]] uint64_t SkipResolved(const Channel& channel, uint64_t sequence) const;
-  void EraseBlocksBelow(Channel& channel, uint64_t end);
+  [[nodiscard]] uint64_t SkipResolved(const Window& window, uint64_t sequence) const;
+  void EraseBlocksBelow(Window& window, uint64_t end);
   void EraseBlock(Slot slot);
 
   Custody& custody_;
   Transaction& transaction_;
   SwitchCounters& counters_;
   size_t port_count_;
-  ClassTable<Channel> channels_;
+  ClassTable<Window> channels_;
   // Those with a record.
   size_t channel_count_ = 0;
+  // By element of channels_, most recent first.
+  std::map<const Window*, std::vector<Window>> replaced_windows_;
+  size_t replaced_window_count_ = 0;
   std::pmr::unsynchronized_pool_resource block_memory_;
   std::pmr::map<BlockKey, Slot> blocks_{&block_memory_};
 };

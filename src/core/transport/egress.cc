@@ -11,8 +11,6 @@ constexpr uint32_t kChangesPerAck = 8;
 constexpr Duration kMaxLag = std::chrono::seconds(60);
 // Space in the delivery log is reserved for this many packets at a time.
 constexpr size_t kLogReserveCount = 64;
-// For each channel. Bounds the memory for a ToR that keeps starting without its state.
-constexpr size_t kMaxSavedWindowCount = 4;
 // The bytes in use while a channel or a port has few packets.
 constexpr size_t kActiveChannelFootprint = 3 * kCacheLineSize;
 constexpr size_t kBufferFootprint = kCacheLineSize;
@@ -133,46 +131,29 @@ void Egress::RetireOwner(EgressChannelKey key) {
   }
 }
 
-// Returns false, and changes nothing, if the log has no space for the channel or its saved window.
+// Returns false, and changes nothing, if the log has no space for the window of `owner`.
 bool Egress::ChangeOwner(EgressChannelKey key, Incarnation owner, uint64_t base) {
   Channel& channel = GetChannel(key);
-  SavedWindow next{owner, base, {}};
-  if (channel.owner != 0) {
-    std::vector<SavedWindow>& windows = saved_windows_[&channel];
-    const auto saved = std::ranges::find(windows, next.owner, &SavedWindow::owner);
-    if (saved != windows.end()) {
-      if (!log_.Reserve(CountPackets() + spare_log_count_ + saved->released.size())) return false;
-      next = std::move(*saved);
-      windows.erase(saved);
-    }
-    if (windows.size() == kMaxSavedWindowCount) windows.erase(windows.begin());
-    windows.push_back({channel.owner, channel.GetWritableBegin(), {}});
-    if (channel.active != nullptr) windows.back().released = channel.active->window.ListReleased();
-  } else if (!log_.ReserveChannel(CountPackets() + spare_log_count_)) {
-    return false;
-  }
+  if (!log_.ReserveWindow(key, owner, CountPackets() + spare_log_count_)) return false;
   if (channel.queued_count > 0) {
     replaced_cumulatives_[{key.port, key.traffic_class, channel.owner}] =
         channel.GetWritableBegin();
   }
-  channel.owner = next.owner;
+  if (channel.active != nullptr && !channel.is_sealed) {
+    for (const auto& [sequence, is_resolved] : channel.active->window.ListReleased()) {
+      if (!is_resolved) replaced_packets_.emplace(&channel, channel.owner, sequence);
+    }
+  }
+  channel.owner = owner;
   channel.is_sealed = 0;
-  channel.cumulative = std::max(next.cumulative, base);
+  channel.cumulative = log_.SetOwner(key, owner, base);
   channel.newest_timestamp.reset();
   if (ActiveChannel* active = channel.active) {
     DiscardHeld(key, active->window.AdvanceBase(UINT64_MAX));
     active->window.Restart(channel.cumulative);
     active->arrival_count = active->queue_delay_sum = 0;
   }
-  log_.SetOwner(key, channel.owner, channel.cumulative);
-  for (const auto& [sequence, is_resolved] : next.released) {
-    if (sequence < channel.cumulative) continue;
-    Resequencer& window = Activate(key).window;
-    window.RestoreReleased(sequence);
-    if (!is_resolved) continue;
-    window.MarkResolved(sequence);
-    log_.Resolve(key, channel.cumulative, sequence);
-  }
+  RestoreWindow(key);
   return true;
 }
 
@@ -373,6 +354,7 @@ bool Egress::DiscardIfAbandoned(HostPortIndex port, Packet* packet) {
                                   ? channel.GetWritableBegin()
                                   : GetReplacedCumulative(key, packet->owner);
   if (packet->sequence >= cumulative) return false;
+  replaced_packets_.erase({&channel, packet->owner, packet->sequence});
   --channel.queued_count;
   AddPacketCount(key, -packet->packet_count);
   context_.Discard(packet, DiscardReason::kAbandoned);
@@ -385,19 +367,17 @@ FrameEntry Egress::DescribeFrame(HostPortIndex port, const Packet& packet) {
   frame.packet_count = packet.packet_count;
   frame.size += (packet.packet_count - 1) * (kLengthPrefixSize + kEthernetHeaderSize);
   const Channel& channel = GetChannel(GetKey(port, packet));
-  if (packet.owner != channel.owner) return frame;
+  if (packet.owner == channel.owner) {
+    frame.cumulative = channel.GetCumulative();
+  } else {
+    log_.FindReplacedWindow(GetKey(port, packet), packet.owner, frame);
+    if (frame.window_index == 0) return frame;
+  }
   frame.source_rack = packet.source_rack;
   frame.traffic_class = packet.traffic_class;
-  frame.cumulative = std::min(channel.GetCumulative(), packet.sequence);
+  frame.cumulative = std::min(frame.cumulative, packet.sequence);
   frame.distance = packet.sequence - frame.cumulative;
   return frame;
-}
-
-void Egress::ResolveInSavedWindow(const Channel& channel, const Packet& packet) {
-  for (SavedWindow& saved : saved_windows_[&channel]) {
-    const auto entry = saved.released.find(packet.sequence);
-    if (saved.owner == packet.owner && entry != saved.released.end()) entry->second = true;
-  }
 }
 
 void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
@@ -408,7 +388,7 @@ void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
     channel.active->window.MarkResolved(packet->sequence);
     RecordChange(*channel.active, packet->packet_count);
   } else if (packet->owner != 0) {
-    ResolveInSavedWindow(channel, *packet);
+    replaced_packets_.erase({&channel, packet->owner, packet->sequence});
   }
   --channel.queued_count;
   AddPacketCount(key, -packet->packet_count);

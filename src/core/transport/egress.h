@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "core/custody/delivery_log.h"
@@ -132,14 +133,6 @@ class Egress {
     Resequencer window;
   };
 
-  // An owner's window since it lost the channel. It can return if its ToR runs on two machines.
-  struct SavedWindow {
-    Incarnation owner;
-    uint64_t cumulative;
-    // See Resequencer::ListReleased.
-    std::map<uint64_t, bool> released;
-  };
-
   // One class of a host port.
   struct Buffer {
     Buffer(size_t host_mtu, SenderQueue::SenderPool* pool) : queue(host_mtu, pool) {}
@@ -187,7 +180,7 @@ class Egress {
   bool CheckIncarnations(EgressChannelKey key, const DataHeader& header);
   bool ChangeOwner(EgressChannelKey key, Incarnation owner, uint64_t base);
   void RetireOwner(EgressChannelKey key);
-  void ResolveInSavedWindow(const Channel& channel, const Packet& packet);
+  void RestoreWindow(EgressChannelKey key);
   void SendRefusal(RackId source_rack, const DataHeader& header, Incarnation owner);
   void ReportUnknownPort(RackId source_rack, const DataHeader& header);
   ActiveChannel& Activate(EgressChannelKey key);
@@ -221,8 +214,8 @@ class Egress {
   std::map<std::tuple<HostPortIndex, TrafficClass, Incarnation>, uint64_t> replaced_cumulatives_;
   ObjectPool<ActiveChannel> active_;
   TimePoint ack_deadline_ = kNever;
-  // Oldest first.
-  std::map<const Channel*, std::vector<SavedWindow>> saved_windows_;
+  // By channel, owner and sequence: the packets of replaced owners that wait for the host.
+  std::set<std::tuple<const Channel*, Incarnation, uint64_t>> replaced_packets_;
 };
 
 }  // namespace suvi

@@ -7,13 +7,10 @@ namespace suvi {
 void Egress::Restore(const WriteProgress& write_progress) {
   log_.FinishInterruptedWrite(write_progress);
   for (const DeliveryRecord& record : log_.ListRecords()) {
-    if (record.bits == 0) {
-      GetChannel(record.key()) = {
-          .cumulative = record.sequence, .owner = record.owner, .is_sealed = record.is_sealed};
-    }
-    for (uint64_t bits = record.bits; bits != 0; bits &= bits - 1) {
-      Activate(record.key()).window.RestoreResolved(record.sequence + std::countr_zero(bits));
-    }
+    if (record.bits != 0 || record.is_replaced) continue;
+    GetChannel(record.key()) = {
+        .cumulative = record.sequence, .owner = record.owner, .is_sealed = record.is_sealed};
+    RestoreWindow(record.key());
   }
   // A count that an earlier process reported would deny a host's progress since then.
   for (size_t index = 0; index < ports_.size(); ++index) {
@@ -21,6 +18,24 @@ void Egress::Restore(const WriteProgress& write_progress) {
     // No earlier write_count is above it, or equal to it if a packet has been written since.
     ports_[index].write_count = context_.counters.host_ports[index].tx_frames.Get();
   }
+}
+
+// Marks the sequences that the channel's owner had released before this process started, or before
+// it lost the channel.
+void Egress::RestoreWindow(EgressChannelKey key) {
+  for (const uint64_t sequence : log_.ListResolved(key)) {
+    Activate(key).window.RestoreResolved(sequence);
+  }
+  const Channel& channel = GetChannel(key);
+  const auto begin = replaced_packets_.lower_bound({&channel, channel.owner, 0});
+  const auto end = replaced_packets_.upper_bound({&channel, channel.owner, UINT64_MAX});
+  for (auto packet = begin; packet != end; ++packet) {
+    // It can lie beyond the window if the log has evicted the owner's earlier one.
+    const uint64_t sequence = std::get<2>(*packet);
+    if (sequence < channel.cumulative + kSequenceWindow)
+      Activate(key).window.RestoreReleased(sequence);
+  }
+  replaced_packets_.erase(begin, end);
 }
 
 // Promises, across restarts, never to write the channel's unresolved packets, so that their ingress

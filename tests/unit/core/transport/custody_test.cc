@@ -61,11 +61,12 @@ class CustodyTest : public testing::Test {
   // Returns the frames that the copy makes ready.
   std::vector<FrameEntry> ReceiveCopy(uint64_t sequence, uint64_t predecessor = 0) {
     Packet* packet = tor_->context.pool.CopyIpPacket(std::vector<uint8_t>(kMinIpv4HeaderSize));
-    const DataHeader header{.ingress_incarnation = 7,
-                            .egress_incarnation = tor_->context.incarnation,
-                            .sequence = sequence,
-                            .base = 1,
-                            .predecessor = predecessor};
+    DataHeader header{.ingress_incarnation = sender_,
+                      .egress_incarnation = tor_->context.incarnation,
+                      .sequence = sequence,
+                      .base = 1,
+                      .predecessor = predecessor};
+    header.replaced_owner = replaced_sender_;
     packet->SetOutputWithHeader(PrependDataHeader(0, header, packet->ip_packet()));
     tor_->router.SendControl(packet);
     tor_->egress.HandleRecord(ParseRecord(tor_->router.last_record));
@@ -77,6 +78,9 @@ class CustodyTest : public testing::Test {
     }
     return frames;
   }
+
+  // The next copy takes the channel for `sender`.
+  void ChangeSender(Incarnation sender) { replaced_sender_ = std::exchange(sender_, sender); }
 
   // Everything that a recovery takes from the memory.
   std::vector<uint8_t> ReadRecoveredState() {
@@ -100,6 +104,8 @@ class CustodyTest : public testing::Test {
   std::unique_ptr<SwitchCounters> counters_ = std::make_unique<SwitchCounters>();
   LimitedMemory memory_;
   std::unique_ptr<Process> tor_;
+  Incarnation sender_ = 7;
+  Incarnation replaced_sender_ = 0;
 };
 
 TEST_F(CustodyTest, ChangedByteIsRefusedOrHasNoEffect) {
@@ -178,6 +184,59 @@ TEST_F(CustodyTest, FrameInDoubtIsCountedOnceAndNotWrittenAgain) {
   EXPECT_EQ(counters_->in_doubt.Get(), 1);
   EXPECT_EQ(ReceiveCopy(1).size() + ReceiveCopy(3).size(), 0);
   EXPECT_EQ(ReceiveCopy(2).size(), 1);
+}
+
+TEST_F(CustodyTest, ReplacedOwnersWindowSurvivesARestart) {
+  Start();
+  tor_->egress.log().FinishWrite(0, std::array{ReceiveCopy(1).at(0), ReceiveCopy(3).at(0)});
+  ChangeSender(8);
+  tor_->egress.log().FinishWrite(0, ReceiveCopy(2));
+  Start();
+  ChangeSender(7);
+  EXPECT_EQ(ReceiveCopy(1).size() + ReceiveCopy(3).size(), 0);
+  EXPECT_EQ(ReceiveCopy(2).size(), 1);
+  Start();
+  ChangeSender(8);
+  EXPECT_EQ(ReceiveCopy(2).size(), 0);
+  EXPECT_EQ(ReceiveCopy(1).size() + ReceiveCopy(3).size(), 2);
+}
+
+TEST_F(CustodyTest, InterruptedWriteOfAReplacedOwnersPacketIsNotRepeated) {
+  Start();
+  ReceiveCopy(1);
+  Packet* queued = tor_->context.pool.CopyIpPacket(std::vector<uint8_t>(kMinIpv4HeaderSize));
+  queued->SetOutputWithHeader(kLengthPrefixSize);
+  queued->owner = sender_;
+  queued->sequence = 1;
+  queued->source_rack = ParseRecord(tor_->router.last_record).source_rack();
+  queued->traffic_class = kDefaultClass;
+  ChangeSender(8);
+  ReceiveCopy(1);
+  ChangeSender(9);
+  const FrameEntry successor = ReceiveCopy(2).at(0);
+  tor_->egress.log().BeginWrite(0, std::array{tor_->egress.DescribeFrame(0, *queued), successor});
+  Start({counters_->commits.count.Get(), 1000});
+  EXPECT_EQ(ReceiveCopy(2).size(), 0);
+  EXPECT_EQ(ReceiveCopy(1).size(), 1);
+  ChangeSender(8);
+  EXPECT_EQ(ReceiveCopy(1).size(), 1);
+  ChangeSender(7);
+  EXPECT_EQ(ReceiveCopy(1).size(), 0);
+  EXPECT_EQ(ReceiveCopy(2).size(), 1);
+}
+
+TEST_F(CustodyTest, ChannelKeepsTheWindowsOfItsLastFiveOwners) {
+  for (Incarnation sender = 10; sender < 20; ++sender) {
+    Start();
+    ChangeSender(sender);
+    tor_->egress.log().FinishWrite(0, ReceiveCopy(2));
+  }
+  EXPECT_EQ(tor_->egress.log().ListRecords().size(), 2 * 5);
+  for (Incarnation sender = 15; sender < 20; ++sender) {
+    ChangeSender(sender);
+    EXPECT_EQ(ReceiveCopy(2).size(), 0) << sender;
+    EXPECT_EQ(ReceiveCopy(1).size(), 1) << sender;
+  }
 }
 
 // Sequences 1 and 3 are one flow, and 2 is another flow of its bucket.

@@ -1,7 +1,6 @@
 #include "lab/campaign/campaign.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "lab/campaign/scenario_run.h"
 
@@ -50,11 +49,10 @@ TEST(MovesCampaignTest, LinkRecoversFromARepeatedMove) {
 
 // A second instance of a ToR takes an egress channel, the egress ToR gets a new process, and the
 // first instance takes the channel back.
-TEST(KnownIssueTest, RolledBackMoveRepeatsNoPacket) {
+TEST(MovesCampaignTest, RolledBackMoveRepeatsNoPacket) {
   for (const uint64_t seed : {8'015'969, 8'019'501}) {
-    const std::string violation =
-        RunScenario(GenerateScenario(seed, ScenarioVariant::kMoves)).violation.value_or("");
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "duplicate");
+    EXPECT_EQ(RunScenario(GenerateScenario(seed, ScenarioVariant::kMoves)).violation, std::nullopt)
+        << "seed " << seed;
   }
 }
 
