@@ -67,7 +67,8 @@ def measure_changes(options: argparse.Namespace, directory: Path) -> bool:
             begin_time = time.monotonic()
             output = "".join(run_suvi("apply", topology, *machine, *settings)
                              for machine in order.sample(machines, len(machines)))
-            print(f"{name}: {output.count('reconfigured')} switches reconfigured in "
+            print(f"{name}: {output.count('updated')} switches updated and "
+                  f"{output.count('reconfigured')} replaced in "
                   f"{time.monotonic() - begin_time:.1f} s")
         if any(run.poll() is not None for run in runs):
             sys.exit("the load ended before the last change; give a longer --duration")

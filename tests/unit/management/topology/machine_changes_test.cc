@@ -29,7 +29,7 @@ std::vector<SwitchId> PlanMoves(const Topology& running, const Topology& next) {
   const TopologyChange change =
       PlanTopologyChange(running, running, ParseTopology(FormatTopology(next), "next.yaml"));
   EXPECT_THAT(change.kept_values, testing::IsEmpty());
-  const std::vector<SwitchId> ids = ListMovedSwitches(running, change.target);
+  std::vector<SwitchId> ids = ListMovedSwitches(running, change.target);
   EXPECT_EQ(change.differences.size(), ids.size());
   return ids;
 }
