@@ -43,9 +43,19 @@ A switch's address was part of its identity, so a dead machine could be replaced
 
 A takeover marks the previous owner's record as replaced, in the commit that writes the next owner's, and leaves its bits in place. Each frame of a write names its window, so a replaced owner's queued packet is resolved like any other, also after a kill. The windows in memory are gone; only the set of those queued packets remains, and it ends with the process, as they do.
 
-A takeover by a new owner now needs one free record, and waits while the custody memory has none. A channel keeps four replaced windows, as before, so an instance that returns after five other incarnations can still repeat a packet.
+A takeover by a new owner now needs one free record, and waits while the custody memory has none.
 
-The tests are `RolledBackMoveRepeatsNoPacket` and `CustodyTest.ReplacedOwnersWindowSurvivesARestart`, with the two after it.
+At first a channel kept four replaced windows, so an instance that returned after five other incarnations could still repeat a packet. No window may be forgotten unless its owner is known to be dead, or learns of it:
+
+| Option | Result |
+|---|---|
+| A larger limit | The same duplicate, later |
+| Refuse or warn forgotten owners, by a Bloom filter | A false match cuts a healthy ToR off, or costs its first packets |
+| Number the takeovers, and let a sender give up what it sent more than four ago | Exact, but the sender must store that number with each packet, since it can restart too, and the first owner needs a rule of its own |
+| Order incarnations by their start time, and keep the newest forgotten one | The core reads no wall clock, and a clock that steps back repeats an incarnation |
+| **Keep every window** | Chosen; it deletes code. A ToR that loses its state 1,000 times costs each other one 32 KB for each channel that it used every time, until that one starts empty. The custody memory's limit bounds the sum |
+
+The tests are `RolledBackMoveRepeatsNoPacket` and `CustodyTest.ReplacedOwnersWindowSurvivesARestart`, with the two after it. The last of them has 100 owners.
 
 ## Two keys
 

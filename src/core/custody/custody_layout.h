@@ -127,11 +127,14 @@ struct EgressChannelKey {
 // says that all below `sequence` are. In its other records, bit N stands for `sequence` + N.
 struct DeliveryRecord {
   [[nodiscard]] EgressChannelKey key() const { return {source_rack, port, traffic_class}; }
+  // For the record without bits: no copy with a lower sequence may be written any more.
+  [[nodiscard]] uint64_t GetWritableBegin() const {
+    return sequence + (is_sealed ? kSequenceWindow : 0);
+  }
 
   uint64_t sequence = 0;
   uint64_t bits = 0;
-  // The number of the commit that last gave the channel to `owner`.
-  uint64_t generation = 0;
+  uint64_t padding = 0;
   Incarnation owner = 0;
   RackId source_rack = 0;
   HostPortIndex port = 0;
@@ -156,12 +159,12 @@ struct FrameEntry {
   // The window's, before the write. Zero if the frame resolves no sequence.
   uint64_t cumulative;
   // The packet's sequence minus `cumulative`.
-  uint32_t distance : 21;
-  // Zero for the channel's owner, and N for its Nth most recently replaced one.
-  uint32_t window_index : 3;
+  uint32_t distance;
+  // Zero if the packet's sender is the channel's owner.
+  Incarnation replaced_owner;
   // Zero for a gateway frame.
-  uint32_t packet_count : 6;
-  uint32_t traffic_class : 2;
+  uint16_t packet_count;
+  uint16_t traffic_class;
   RackId source_rack;
   // On a stream: with the length prefix and the Ethernet header of each packet.
   uint16_t size;

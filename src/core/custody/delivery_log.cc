@@ -9,8 +9,6 @@ namespace suvi {
 namespace {
 
 constexpr uint64_t kBlockSize = 64;
-// For each channel. Bounds the memory for a ToR that keeps starting without its state.
-constexpr size_t kMaxReplacedWindowCount = 4;
 
 uint64_t GetBlockStart(uint64_t sequence) { return sequence - sequence % kBlockSize; }
 
@@ -20,7 +18,7 @@ EgressChannelKey GetChannelKey(HostPortIndex port, const FrameEntry& frame) {
 
 bool IsSuccessor(const FrameEntry& next, const FrameEntry& frame) {
   return next.source_rack == frame.source_rack && next.traffic_class == frame.traffic_class &&
-         next.window_index == frame.window_index &&
+         next.replaced_owner == frame.replaced_owner &&
          next.cumulative + next.distance == frame.cumulative + frame.distance + 1;
 }
 
@@ -36,18 +34,13 @@ DeliveryLog::DeliveryLog(Custody& custody, SwitchCounters& counters)
   for (const Slot slot : slots) {
     DeliveryRecord* record = GetRecord(slot);
     if (record->bits != 0) continue;
-    const Window window{.record = record, .slot_index = slot.index};
+    const Window window{.record = record};
     if (record->is_replaced) {
-      replaced_windows_[&GetChannel(record->key())].push_back(window);
-      ++replaced_window_count_;
+      replaced_windows_[{&GetChannel(record->key()), record->owner}] = window;
     } else {
       GetChannel(record->key()) = window;
       ++channel_count_;
     }
-  }
-  for (auto& [current, windows] : replaced_windows_) {
-    std::ranges::sort(windows, std::greater(),
-                      [](const Window& window) { return window.record->generation; });
   }
   for (const Slot slot : slots) {
     const DeliveryRecord* record = GetRecord(slot);
@@ -65,12 +58,8 @@ DeliveryLog::DeliveryLog(Custody& custody, SwitchCounters& counters)
 DeliveryLog::Window* DeliveryLog::FindWindow(EgressChannelKey key, Incarnation owner) {
   Window& current = GetChannel(key);
   if (current.record != nullptr && current.record->owner == owner) return &current;
-  const auto replaced = replaced_windows_.find(&current);
-  if (replaced == replaced_windows_.end()) return nullptr;
-  for (Window& window : replaced->second) {
-    if (window.record->owner == owner) return &window;
-  }
-  return nullptr;
+  const auto replaced = replaced_windows_.find({&current, owner});
+  return replaced == replaced_windows_.end() ? nullptr : &replaced->second;
 }
 
 bool DeliveryLog::ReserveWindow(EgressChannelKey key, Incarnation owner, size_t packet_count) {
@@ -81,25 +70,12 @@ bool DeliveryLog::ReserveWindow(EgressChannelKey key, Incarnation owner, size_t 
 
 // Leaves the transaction open, and `current` with the window of `owner` or without a record.
 void DeliveryLog::ReplaceWindow(Window& current, Incarnation owner) {
-  std::vector<Window>& windows = replaced_windows_[&current];
-  Window next;
-  const auto returning =
-      std::ranges::find(windows, owner, [](const Window& window) { return window.record->owner; });
-  if (returning != windows.end()) {
-    next = *returning;
-    windows.erase(returning);
-  } else if (windows.size() == kMaxReplacedWindowCount) {
-    // After a kill between these calls, the next process erases the remaining blocks.
-    EraseBlock({.size_class = kDeliverySizeClass, .index = windows.back().slot_index});
-    EraseBlocksBelow(windows.back(), UINT64_MAX);
-    windows.pop_back();
-  } else {
-    ++replaced_window_count_;
-  }
   DeliveryRecord record = *current.record;
   record.is_replaced = 1;
   transaction_.Write(current.record, record);
-  windows.insert(windows.begin(), std::exchange(current, next));
+  replaced_windows_[{&current, record.owner}] = current;
+  const auto returning = replaced_windows_.extract({&current, owner});
+  current = returning.empty() ? Window() : returning.mapped();
 }
 
 uint64_t DeliveryLog::SetOwner(EgressChannelKey key, Incarnation owner, uint64_t base) {
@@ -111,14 +87,11 @@ uint64_t DeliveryLog::SetOwner(EgressChannelKey key, Incarnation owner, uint64_t
   }
   uint64_t cumulative = base;
   if (window.record == nullptr) {
-    const Slot slot = custody_.slots().Allocate(kDeliverySizeClass);
-    window = {.record = GetRecord(slot), .slot_index = slot.index};
+    window = {.record = GetRecord(custody_.slots().Allocate(kDeliverySizeClass))};
   } else {
-    const uint64_t sealed_count = window.record->is_sealed ? kSequenceWindow : 0;
-    cumulative = SkipResolved(window, std::max(base, window.record->sequence + sealed_count));
+    cumulative = SkipResolved(window, std::max(base, window.record->GetWritableBegin()));
   }
   transaction_.Write(window.record, DeliveryRecord{.sequence = cumulative,
-                                                   .generation = transaction_.number(),
                                                    .owner = owner,
                                                    .source_rack = key.source_rack,
                                                    .port = key.port,
@@ -126,13 +99,6 @@ uint64_t DeliveryLog::SetOwner(EgressChannelKey key, Incarnation owner, uint64_t
   transaction_.Commit();
   EraseBlocksBelow(window, cumulative);
   return cumulative;
-}
-
-void DeliveryLog::FindReplacedWindow(EgressChannelKey key, Incarnation owner, FrameEntry& frame) {
-  const Window* window = FindWindow(key, owner);
-  if (window == nullptr) return;
-  frame.window_index = 1 + (window - replaced_windows_.at(&GetChannel(key)).data());
-  frame.cumulative = window->record->sequence;
 }
 
 void DeliveryLog::Seal(EgressChannelKey key, uint64_t cumulative) {
@@ -209,7 +175,7 @@ void DeliveryLog::StoreWriteSummary(HostPortIndex port, std::span<const FrameEnt
   summary.port = port;
   summary.frame_count = frames.size();
   std::ranges::transform(frames, summary.frames.begin(), [](const FrameEntry& frame) {
-    return HostWriteSummary::Frame{frame.size, static_cast<uint16_t>(frame.packet_count)};
+    return HostWriteSummary::Frame{frame.size, frame.packet_count};
   });
 }
 
@@ -237,7 +203,7 @@ void DeliveryLog::FinishWrite(HostPortIndex port, std::span<const FrameEntry> fr
       ++frame.cumulative;
     }
     Window* window = &GetChannel(GetChannelKey(port, frame));
-    if (frame.window_index != 0) window = &replaced_windows_.at(window).at(frame.window_index - 1);
+    if (frame.replaced_owner != 0) window = &replaced_windows_.at({window, frame.replaced_owner});
     ResolveInWindow(*window, frame.cumulative, frame.cumulative + frame.distance);
   }
   const auto count_packets = [](std::span<const FrameEntry> entries) {
@@ -306,9 +272,7 @@ std::vector<DeliveryRecord> DeliveryLog::ListRecords() const {
   channels_.ForEachElement([&](const Window& window) {
     if (window.record != nullptr) records.push_back(*window.record);
   });
-  for (const auto& [current, windows] : replaced_windows_) {
-    for (const Window& window : windows) records.push_back(*window.record);
-  }
+  for (const auto& [key, window] : replaced_windows_) records.push_back(*window.record);
   for (const auto& [key, slot] : blocks_) records.push_back(*GetRecord(slot));
   return records;
 }

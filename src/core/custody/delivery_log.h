@@ -12,8 +12,8 @@ namespace suvi {
 // Stores which sequences each egress channel has resolved, so that no process of this incarnation
 // writes a packet twice. It stores no packet: the ingress ToR keeps each until it is resolved.
 //
-// A channel has a window of sequences for its owner, and keeps those of its last few replaced
-// owners: one can return if its ToR runs on two machines.
+// A channel has a window of sequences for its owner, and keeps that of each replaced owner: one can
+// return if its ToR runs on two machines, and nothing proves that it will not.
 //
 // A write to a host is committed before it happens, as a list of frames. Applying its result is
 // idempotent, so after a kill the next process does it with the same code, from WriteProgress.
@@ -27,7 +27,7 @@ class DeliveryLog {
   // sequences. Returns false if the memory is exhausted. Other packets need no space.
   bool Reserve(size_t packet_count) {
     return custody_.slots().Reserve(kDeliverySizeClass, std::max(channels_.size(), channel_count_) +
-                                                            replaced_window_count_ +
+                                                            replaced_windows_.size() +
                                                             blocks_.size() + packet_count);
   }
   // The same, with room for SetOwner(key, owner).
@@ -44,8 +44,10 @@ class DeliveryLog {
   void Resolve(EgressChannelKey key, uint64_t cumulative, uint64_t sequence) {
     ResolveInWindow(GetChannel(key), cumulative, sequence);
   }
-  // Sets window_index and cumulative for a packet of a replaced owner, if its window remains.
-  void FindReplacedWindow(EgressChannelKey key, Incarnation owner, FrameEntry& frame);
+  // Returns the record without bits of a replaced `owner`.
+  const DeliveryRecord& GetReplacedRecord(EgressChannelKey key, Incarnation owner) {
+    return *replaced_windows_.at({&GetChannel(key), owner}).record;
+  }
 
   void BeginWrite(HostPortIndex port, std::span<const FrameEntry> frames);
   // `frames` are the first of those from BeginWrite. The host has them, apart from the last
@@ -64,8 +66,6 @@ class DeliveryLog {
   struct Window {
     DeliveryRecord* record = nullptr;
     uint32_t block_count = 0;
-    // Of `record`.
-    uint32_t slot_index = 0;
   };
 
   // Window::record, and the first of the 64 sequences in one record.
@@ -99,9 +99,8 @@ class DeliveryLog {
   ClassTable<Window> channels_;
   // Those with a record.
   size_t channel_count_ = 0;
-  // By element of channels_, most recent first.
-  std::map<const Window*, std::vector<Window>> replaced_windows_;
-  size_t replaced_window_count_ = 0;
+  // By element of channels_ and owner.
+  std::map<std::pair<const Window*, Incarnation>, Window> replaced_windows_;
   std::pmr::unsynchronized_pool_resource block_memory_;
   std::pmr::map<BlockKey, Slot> blocks_{&block_memory_};
 };

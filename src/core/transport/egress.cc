@@ -135,10 +135,6 @@ void Egress::RetireOwner(EgressChannelKey key) {
 bool Egress::ChangeOwner(EgressChannelKey key, Incarnation owner, uint64_t base) {
   Channel& channel = GetChannel(key);
   if (!log_.ReserveWindow(key, owner, CountPackets() + spare_log_count_)) return false;
-  if (channel.queued_count > 0) {
-    replaced_cumulatives_[{key.port, key.traffic_class, channel.owner}] =
-        channel.GetWritableBegin();
-  }
   if (channel.active != nullptr && !channel.is_sealed) {
     for (const auto& [sequence, is_resolved] : channel.active->window.ListReleased()) {
       if (!is_resolved) replaced_packets_.emplace(&channel, channel.owner, sequence);
@@ -342,17 +338,12 @@ Packet* Egress::PopPacket(HostPortIndex port) {
   return nullptr;
 }
 
-uint64_t Egress::GetReplacedCumulative(EgressChannelKey key, Incarnation owner) const {
-  const auto entry = replaced_cumulatives_.find({key.port, key.traffic_class, owner});
-  return entry == replaced_cumulatives_.end() ? 0 : entry->second;
-}
-
 bool Egress::DiscardIfAbandoned(HostPortIndex port, Packet* packet) {
   const EgressChannelKey key = GetKey(port, *packet);
   Channel& channel = GetChannel(key);
   const uint64_t cumulative = packet->owner == channel.owner
                                   ? channel.GetWritableBegin()
-                                  : GetReplacedCumulative(key, packet->owner);
+                                  : log_.GetReplacedRecord(key, packet->owner).GetWritableBegin();
   if (packet->sequence >= cumulative) return false;
   replaced_packets_.erase({&channel, packet->owner, packet->sequence});
   --channel.queued_count;
@@ -370,8 +361,8 @@ FrameEntry Egress::DescribeFrame(HostPortIndex port, const Packet& packet) {
   if (packet.owner == channel.owner) {
     frame.cumulative = channel.GetCumulative();
   } else {
-    log_.FindReplacedWindow(GetKey(port, packet), packet.owner, frame);
-    if (frame.window_index == 0) return frame;
+    frame.replaced_owner = packet.owner;
+    frame.cumulative = log_.GetReplacedRecord(GetKey(port, packet), packet.owner).sequence;
   }
   frame.source_rack = packet.source_rack;
   frame.traffic_class = packet.traffic_class;
@@ -470,9 +461,6 @@ void Egress::SendAck(RackId destination, const Ack& ack) {
 
 void Egress::EndPeriod() {
   if (former_addresses_ && CountPackets() == 0) former_addresses_.reset();
-  std::erase_if(replaced_cumulatives_, [&](const auto& entry) {
-    return ports_[std::get<0>(entry.first)].packet_count == 0;
-  });
   log_.Reserve(CountPackets() + spare_log_count_);
   active_.ForEach([&](ActiveChannel& active) {
     if (!active.window.has_held_packets()) return;

@@ -175,7 +175,6 @@ class Egress {
     ports_[key.port].packet_count += count;
   }
   [[nodiscard]] size_t CountPackets() const;
-  [[nodiscard]] uint64_t GetReplacedCumulative(EgressChannelKey key, Incarnation owner) const;
   bool ReserveLogSpace();
   bool CheckIncarnations(EgressChannelKey key, const DataHeader& header);
   bool ChangeOwner(EgressChannelKey key, Incarnation owner, uint64_t base);
@@ -209,9 +208,6 @@ class Egress {
   SenderQueue::SenderPool sender_pool_;
   std::vector<Port> ports_;
   ClassTable<Channel> channels_;
-  // By host port, class and owner: the last cumulative sequence of an owner that was replaced while
-  // its packets waited for the host.
-  std::map<std::tuple<HostPortIndex, TrafficClass, Incarnation>, uint64_t> replaced_cumulatives_;
   ObjectPool<ActiveChannel> active_;
   TimePoint ack_deadline_ = kNever;
   // By channel, owner and sequence: the packets of replaced owners that wait for the host.

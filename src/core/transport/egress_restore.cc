@@ -30,10 +30,7 @@ void Egress::RestoreWindow(EgressChannelKey key) {
   const auto begin = replaced_packets_.lower_bound({&channel, channel.owner, 0});
   const auto end = replaced_packets_.upper_bound({&channel, channel.owner, UINT64_MAX});
   for (auto packet = begin; packet != end; ++packet) {
-    // It can lie beyond the window if the log has evicted the owner's earlier one.
-    const uint64_t sequence = std::get<2>(*packet);
-    if (sequence < channel.cumulative + kSequenceWindow)
-      Activate(key).window.RestoreReleased(sequence);
+    Activate(key).window.RestoreReleased(std::get<2>(*packet));
   }
   replaced_packets_.erase(begin, end);
 }

@@ -225,14 +225,14 @@ TEST_F(CustodyTest, InterruptedWriteOfAReplacedOwnersPacketIsNotRepeated) {
   EXPECT_EQ(ReceiveCopy(2).size(), 1);
 }
 
-TEST_F(CustodyTest, ChannelKeepsTheWindowsOfItsLastFiveOwners) {
-  for (Incarnation sender = 10; sender < 20; ++sender) {
+TEST_F(CustodyTest, ChannelKeepsTheWindowOfEachOwner) {
+  for (Incarnation sender = 10; sender < 110; ++sender) {
     Start();
     ChangeSender(sender);
     tor_->egress.log().FinishWrite(0, ReceiveCopy(2));
   }
-  EXPECT_EQ(tor_->egress.log().ListRecords().size(), 2 * 5);
-  for (Incarnation sender = 15; sender < 20; ++sender) {
+  EXPECT_EQ(tor_->egress.log().ListRecords().size(), 2 * 100);
+  for (Incarnation sender = 10; sender < 110; ++sender) {
     ChangeSender(sender);
     EXPECT_EQ(ReceiveCopy(2).size(), 0) << sender;
     EXPECT_EQ(ReceiveCopy(1).size(), 1) << sender;
