@@ -2,10 +2,10 @@
 JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 # Each test of real processes runs a whole fabric. With 0 workers, the tests run one at a time.
-PYTEST_WORKERS ?= $(shell expr $(JOBS) / 4)
+PYTEST_WORKERS ?= $(shell expr $(JOBS) / 3)
 PYTEST = /usr/bin/python3 -m pytest -n $(PYTEST_WORKERS)
 
-.PHONY: build demo test test-sanitize lint install package clean configure
+.PHONY: build demo test build-sanitize test-sanitize lint install package clean configure
 .NOTPARALLEL:
 
 # The release programs, in build/bin.
@@ -21,11 +21,13 @@ test: configure
 	ctest --test-dir build -j $(JOBS) --output-on-failure --no-tests=error
 	$(PYTEST)
 
-# The same tests under AddressSanitizer and UndefinedBehaviorSanitizer.
-test-sanitize:
+build-sanitize:
 	@scripts/install-packages build test
 	cmake --preset sanitize --log-level=WARNING
 	cmake --build build-sanitize -j $(JOBS)
+
+# The same tests under AddressSanitizer and UndefinedBehaviorSanitizer.
+test-sanitize: build-sanitize
 	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --no-tests=error
 	SUVI=$(CURDIR)/build-sanitize/bin/suvi $(PYTEST)
 
