@@ -34,12 +34,15 @@ Protection SelectProtection(const SwitchConfig& config, PortIndex port) {
 void DatagramProtector::StartSession(const SessionSecret& secret) {
   secret_ = secret;
   key_index_.reset();
+  const auto hash = ComputeKeyedHash<16>(secret, HashPurpose::kHeaderMask, {});
+  session_hint_ = hash.back() % kSessionHintCount;
+  sequence_mask_ = protection_ == Protection::kToken ? 0 : LoadInteger<uint32_t>(hash.data());
 }
 
 void DatagramProtector::WriteHeader(DatagramKind kind, uint64_t sequence,
                                     uint16_t continuation_size, uint8_t* destination) const {
-  WriteRecordsHeader(receiver_port_, {kind, session_hint(), sequence, continuation_size},
-                     destination);
+  WriteRecordsHeader(receiver_port_,
+                     {kind, session_hint_, MaskSequence(sequence), continuation_size}, destination);
   if (protection_ == Protection::kToken) {
     std::copy_n(secret_.begin(), kTokenSize, destination + kFixedHeaderSize);
   }

@@ -37,7 +37,12 @@ class DatagramProtector {
     return protection_ == Protection::kSealed ? kSealedHeaderSize
                                               : kFixedHeaderSize + sizeof(uint64_t);
   }
-  [[nodiscard]] uint8_t session_hint() const { return secret_.back() % kSessionHintCount; }
+  [[nodiscard]] uint8_t session_hint() const { return session_hint_; }
+  // Converts between the low 32 bits of a sequence and their value on the wire. Under another
+  // session's mask they are random, which identifies its datagrams although the hints are equal.
+  [[nodiscard]] uint32_t MaskSequence(uint64_t sequence) const {
+    return static_cast<uint32_t>(sequence) ^ sequence_mask_;
+  }
 
   void StartSession(const SessionSecret& secret);
 
@@ -60,6 +65,9 @@ class DatagramProtector {
 
   Protection protection_;
   PortIndex receiver_port_;
+  uint8_t session_hint_ = 0;
+  // Zero under kToken, which identifies the session by itself.
+  uint32_t sequence_mask_ = 0;
   SessionSecret secret_{};
   std::unique_ptr<AesGcm> cipher_;
   std::array<uint8_t, 16> nonce_key_{};

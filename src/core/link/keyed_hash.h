@@ -18,6 +18,7 @@ enum class HashPurpose : uint8_t {
   kHeartbeatKey,
   kSessionTag,
   kNonceKey,
+  kHeaderMask,
 };
 
 // Keyed BLAKE2b (RFC 7693) of `purpose` and the concatenated `parts`.

@@ -111,10 +111,15 @@ std::optional<IgnoreReason> LinkConnection::OpenSessionDatagram(RecordsHeader he
   const bool has_records = header.kind != DatagramKind::kSizeMessage;
   ReplayWindow& window = (has_records ? records_ : size_messages_).incoming_window;
   const bool is_repeated = header.kind == DatagramKind::kRepeatedRecords;
-  header.sequence = window.ExpandSequence(header.sequence, is_repeated ? kRepeatStride : 1);
+  const uint64_t stride = is_repeated ? kRepeatStride : 1;
+  header.sequence =
+      window.ExpandSequence(incoming_protector_.MaskSequence(header.sequence), stride);
   const std::optional<Bytes> payload =
       incoming_protector_.Open(header.sequence, datagram, context_.plaintext_buffer);
-  if (!payload) return incoming_protector_.GetFailureReason();
+  if (!payload) {
+    return window.IsNear(header.sequence / stride) ? incoming_protector_.GetFailureReason()
+                                                   : IgnoreReason::kSession;
+  }
   if (!(is_repeated ? repetition_window_ : window).RegisterSequence(header.sequence)) {
     return IgnoreReason::kReplay;
   }

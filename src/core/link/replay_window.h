@@ -30,6 +30,11 @@ class ReplayWindow {
     return is_before_zero ? low_bits : end + distance;
   }
 
+  // Whether `sequence` is within kSize of the newest, in either direction.
+  [[nodiscard]] bool IsNear(uint64_t sequence) const {
+    return std::max(sequence, end_) - std::min(sequence, end_) <= kSize;
+  }
+
   // Returns false for a sequence that was registered before, or is too old to tell.
   bool RegisterSequence(uint64_t sequence) {
     if (sequence < end_ && (end_ - sequence > kSize || !FillGap(sequence))) return false;

@@ -64,7 +64,8 @@ struct RecordsHeader {
   DatagramKind kind = DatagramKind::kRecords;
   // Below kSessionHintCount. It tells most datagrams of other sessions from damaged ones.
   uint8_t session_hint = 0;
-  // Counts the session's datagrams of this kind and direction. The wire carries the low 32 bits.
+  // Counts the session's datagrams of this kind and direction. The wire carries the low 32 bits;
+  // see DatagramProtector::MaskSequence.
   uint64_t sequence = 0;
   uint16_t continuation_size = 0;
 };

@@ -52,7 +52,7 @@ TEST_P(ProtectionTest, SequenceSurvivesWrapsAndRejectsEveryEarlierDatagram) {
   Buffer buffer;
   const auto receive = [&](const Buffer& datagram) {
     const auto header = std::get<RecordsHeader>(ParseDatagram(datagram));
-    const uint64_t sequence = window.ExpandSequence(header.sequence);
+    const uint64_t sequence = window.ExpandSequence(receiver.MaskSequence(header.sequence));
     return receiver.Open(sequence, datagram, buffer) && window.RegisterSequence(sequence);
   };
   const auto build_datagram = [&](uint64_t sequence) {

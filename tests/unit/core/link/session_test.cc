@@ -56,6 +56,28 @@ TEST(SessionTest, RejectsReflectedAndEarlierDatagrams) {
       ASSERT_TRUE(pair.right->is_up());
       EXPECT_FALSE(pair.right->Receive(datagram));
     }
+    // No datagram is damaged or forged.
+    for (const LinkEnd* end : {pair.left.get(), pair.right.get()}) {
+      EXPECT_EQ(end->ignored().GetTotal(), end->ignored()[IgnoreReason::kSession].Get());
+    }
+  }
+}
+
+TEST(SessionTest, DamageWithinTheSessionIsNotCountedAsAnotherSession) {
+  for (const auto& [protection, reason] :
+       {std::pair(Protection::kChecksum, IgnoreReason::kChecksum),
+        std::pair(Protection::kSealed, IgnoreReason::kAuthentication)}) {
+    ConnectionPair pair(protection);
+    pair.RunPeriods(2);
+    // The sequences exceed ReplayWindow::kSize, and most do not advance the window.
+    constexpr uint64_t kDatagramCount = 70000;
+    for (uint64_t index = 0; index < kDatagramCount; ++index) {
+      Buffer datagram = pair.left->Transmit(false, MakeRecord(20)).at(0);
+      if (index % 10000 == 0) pair.right->Receive(datagram);
+      datagram.back() ^= 1;
+      ASSERT_FALSE(pair.right->Receive(datagram));
+    }
+    EXPECT_EQ(pair.right->ignored()[reason].Get(), kDatagramCount);
   }
 }
 
