@@ -7,6 +7,8 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 |---|---|
 | [baseline.md](baseline.md) | The first working version, commit 2484a3b, which later ones are measured against |
 | [release-0.1.0-figures.md](release-0.1.0-figures.md) | What was measured on release 0.1.0: one machine, 96 and 832 machines, the tools |
+| [earlier-figures.md](earlier-figures.md) | What was measured on releases 0.2.0 to 0.4.0 |
+| [manual.md](manual.md) | Halving the manual, and the limits that left it |
 | [edge-ordering.md](edge-ordering.md) | Order, retransmission and giving up at the edge |
 | [recovery.md](recovery.md) | One loss timer and one give-up timer, on measured time |
 | [host-fairness.md](host-fairness.md) | Fair host ports and hold buffers |

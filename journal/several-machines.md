@@ -3,7 +3,7 @@
 One machine hides three things: an underlay that reorders and duplicates, machines of unequal
 speed, and faults that take a whole pod at once. These are the attempts to run on separate virtual
 machines. [The figures of release 0.1.0](release-0.1.0-figures.md#performance-on-several-machines) have the method, and
-[Performance](../docs/performance.md#several-machines) the current figures. Every figure here is from one run.
+[Performance](earlier-figures.md#several-machines) the current figures. Every figure here is from one run.
 
 ## A 1,500-byte underlay
 

@@ -1,4 +1,4 @@
-"""ToRs are killed under load, checked against "A ToR's stored state" in docs/operations.md."""
+"""ToRs are killed under load, checked against docs/custody.md."""
 
 import concurrent.futures
 import os
