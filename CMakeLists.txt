@@ -28,7 +28,7 @@ foreach(module
     core/transport core/gateway core/switch
     scheduler emulation
     daemon
-    management/csv management/topology management/client management/launch
+    management/csv management/topology management/client management/query management/launch
     lab/workload lab/check lab/sim lab/campaign lab/run lab/report lab/graph
     cli cni)
   add_subdirectory(src/${module})

@@ -97,6 +97,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [sealing.md](sealing.md) | AES-GCM with a nonce that survives a snapshot |
 | [switch-moves.md](switch-moves.md) | Moving a switch, and fencing its old instance |
 | [live-reconfiguration.md](live-reconfiguration.md) | Changing a running process |
+| [whole-fabric-queries.md](whole-fabric-queries.md) | Queries through the fabric |
 | [graph.md](graph.md) | Drawing a fabric |
 | [rails.md](rails.md) | Several ports in one namespace |
 | [cni-plugin.md](cni-plugin.md) | The CNI plugin |

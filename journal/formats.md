@@ -22,5 +22,6 @@ Custody stays at 1 until its records change.
 | Forwarding without a copy | [Label slots](transit-path.md) that the sender reserves in the record | A block of descriptors in front of the payloads, estimated to save 2.7% |
 | 254 links for each switch | A port index stays [one byte](wide-switches.md) | |
 | A nonce that survives a snapshot | [8 more bytes](sealing.md) in a sealed header | |
+| Queries through the fabric | [A probe's type with a flag](whole-fabric-queries.md), and a source route | A routed record, which names only racks |
 
-Not yet laid out: queries through the fabric, runs of a stream host's packets, and IPv6 addresses.
+Not yet laid out: runs of a stream host's packets, and IPv6 addresses.

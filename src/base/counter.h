@@ -71,6 +71,9 @@ class SharedRing {
     count_.Add();
   }
 
+  // For a copy of another ring. The skipped entries keep what their slots have.
+  void SkipEntries(uint64_t count) { count_.Add(count); }
+
   [[nodiscard]] uint64_t count() const { return count_.Get(); }
   // For the writer only, in no particular order.
   [[nodiscard]] std::span<Entry> entries() {

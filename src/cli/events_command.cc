@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/system_time.h"
-#include "cli/fabric_command.h"
+#include "cli/inspection_command.h"
 #include "cli/json_table.h"
 #include "management/launch/supervisor.h"
 #include "management/topology/name_index.h"
@@ -11,7 +11,8 @@
 namespace suvi {
 namespace {
 
-using Timeline = std::multimap<TimePoint, OrderedJson>;
+// By Unix time, which is all that the machines' clocks have in common.
+using Timeline = std::multimap<Duration, OrderedJson>;
 
 OrderedJson DescribeEvent(const Fabric& fabric, SwitchId id, const Event& event) {
   const Topology& topology = fabric.topology();
@@ -80,48 +81,75 @@ OrderedJson DescribeAction(const Topology& topology, const LoggedAction& action)
           {"details", details}};
 }
 
-Timeline ReadTimeline(const Fabric& fabric, std::optional<SwitchId> selected_id) {
+Timeline ReadTimeline(const Fabric& fabric, std::optional<SwitchId> selected_id,
+                      std::optional<Duration> max_age) {
   Timeline timeline;
-  for (const SwitchId id : fabric.local_switches()) {
+  // One reading for each machine keeps its rows in their exact order.
+  std::map<Ipv4Address, MachineTime> machine_times;
+  const auto add_row = [&](SwitchId id, TimePoint time, OrderedJson row) {
+    const MachineTime now =
+        machine_times
+            .try_emplace(fabric.topology().switches[id].endpoint.address, fabric.GetMachineTime(id))
+            .first->second;
+    // A report has a zero for an event that was overwritten while it was made.
+    if (time <= TimePoint() || (max_age && now.monotonic_time - time > *max_age)) return;
+    timeline.emplace(now.unix_time - (now.monotonic_time - time), std::move(row));
+  };
+  const auto add_actions = [&](SwitchId id, const std::vector<LoggedAction>& actions) {
+    for (const LoggedAction& action : actions) {
+      if (selected_id && action.target != selected_id && action.peer != selected_id) continue;
+      add_row(id, action.time, DescribeAction(fabric.topology(), action));
+    }
+  };
+  for (const SwitchId id : fabric.ListVisibleSwitches()) {
     if (selected_id && id != *selected_id) continue;
-    fabric.GetSharedState(id).counters().events.ReadFrom(0, [&](const Event& event) {
-      timeline.emplace(event.time, DescribeEvent(fabric, id, event));
-    });
+    fabric.GetSharedState(id).counters().events.ReadFrom(
+        0, [&](const Event& event) { add_row(id, event.time, DescribeEvent(fabric, id, event)); });
   }
-  for (const LoggedAction& action : fabric.ReadActionLog()) {
-    if (selected_id && action.target != selected_id && action.peer != selected_id) continue;
-    timeline.emplace(action.time, DescribeAction(fabric.topology(), action));
-  }
+  add_actions(fabric.local_switches().front(), fabric.ReadActionLog());
+  for (const auto& [id, report] : fabric.reports())
+    add_actions(id, fabric.ParseActions(report.action_lines));
   return timeline;
 }
 
-class EventsCommand : public FabricCommand {
+// A fault on a link is logged by the machine of either end.
+std::vector<SwitchId> ListSwitchAndNeighbors(const Topology& topology, SwitchId id) {
+  std::vector<SwitchId> ids = {id};
+  for (size_t port = 0; port < topology.switches[id].links.size(); ++port)
+    ids.push_back(GetNeighbor(topology, id, port));
+  return ids;
+}
+
+class EventsCommand : public InspectionCommand {
  public:
-  explicit EventsCommand(CLI::App& app) : FabricCommand(app) {
+  explicit EventsCommand(CLI::App& app) : InspectionCommand(app) {
     app.add_option("SWITCH", switch_name_, "Only this switch's events");
     AddDurationOption(app, "--since", max_age_, "Only events of at most this age");
     AddJsonFlag(app, is_json_);
   }
 
  private:
-  void RunOnFabric(const Fabric& fabric) override {
+  void Inspect(Inspector& inspector) override {
+    const Fabric& fabric = inspector.fabric();
     std::optional<SwitchId> id;
-    if (!switch_name_.empty()) {
+    const ReportScope scope = {.has_events = true, .has_actions = true};
+    if (switch_name_.empty()) {
+      inspector.FetchAllReports(scope);
+    } else {
       id = NameIndex(fabric.topology()).GetSwitch(switch_name_);
-      fabric.RequireLocal(*id);
+      if (!inspector.covers_all_machines()) fabric.RequireLocal(*id);
+      inspector.FetchReports(ListSwitchAndNeighbors(fabric.topology(), *id), scope);
     }
-    const TimePoint now = GetMonotonicTime();
-    const Duration unix_now = GetUnixTime();
     OrderedJson rows = OrderedJson::array();
-    for (auto& [time, row] : ReadTimeline(fabric, id)) {
-      if (max_age_ && now - time > *max_age_) continue;
-      const Duration unix_time = unix_now - (now - time);
+    for (auto& [unix_time, row] : ReadTimeline(fabric, id, max_age_)) {
       row["unix_time_s"] = ToSeconds(unix_time);
       row["time"] = fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(unix_time / std::chrono::seconds(1)),
                                 unix_time / std::chrono::microseconds(1) % 1'000'000);
       rows.push_back(std::move(row));
     }
-    PrintRows("events", rows, is_json_, {"time", "source", "switch", "event", "details"});
+    if (is_json_) return PrintJson(AddUnknownSwitches(inspector, {{"events", std::move(rows)}}));
+    PrintTable(rows, {"time", "source", "switch", "event", "details"});
+    WarnOfUnknownSwitches(inspector);
   }
 
   std::string switch_name_;

@@ -3,10 +3,8 @@
 #include <thread>
 
 #include "base/system_time.h"
-#include "cli/command.h"
-#include "cli/options.h"
+#include "cli/inspection_command.h"
 #include "lab/graph/graph.h"
-#include "management/launch/fabric.h"
 #include "management/topology/topology_file.h"
 
 namespace suvi {
@@ -30,24 +28,28 @@ ElementState GetLinkEndState(const LinkEndSnapshot& end, const TopologyLink& lin
   return {Condition::kHealthy};
 }
 
-// What has no end on this machine stays unknown.
-GraphState MeasureGraphState(const Fabric& fabric, Duration interval) {
+// What has no visible end stays unknown.
+GraphState MeasureGraphState(Inspector& inspector, Duration interval) {
+  const Fabric& fabric = inspector.fabric();
   const Topology& topology = fabric.topology();
   struct Sample {
     TimePoint time;
     uint64_t byte_count = 0;
   };
   std::map<std::pair<SwitchId, SwitchId>, Sample> samples;
-  for (const SwitchId id : fabric.local_switches()) {
+  inspector.FetchAllReports();
+  for (const SwitchId id : fabric.ListVisibleSwitches()) {
     for (const LinkEndSnapshot& end : fabric.ReadLinkEnds(id)) {
-      samples[{id, end.neighbor}] = {GetMonotonicTime(), end.wire.tx_bytes.Get()};
+      samples[{id, end.neighbor}] = {fabric.GetMachineTime(id).monotonic_time,
+                                     end.wire.tx_bytes.Get()};
     }
   }
   std::this_thread::sleep_for(interval);
+  inspector.FetchAllReports();
 
   GraphState state{std::vector<ElementState>(topology.switches.size()),
                    std::vector<ElementState>(topology.links.size())};
-  for (const SwitchId id : fabric.local_switches()) {
+  for (const SwitchId id : fabric.ListVisibleSwitches()) {
     state.switches[id] = ReadSwitchState(fabric, id);
     for (const LinkEndSnapshot& end : fabric.ReadLinkEnds(id)) {
       const uint32_t index = FindLink(topology, id, end.neighbor).value();
@@ -62,9 +64,10 @@ GraphState MeasureGraphState(const Fabric& fabric, Duration interval) {
       const auto first = samples.find({id, end.neighbor});
       if (first == samples.end() || end.wire.tx_bytes.Get() < first->second.byte_count) continue;
       const double bits = 8.0 * (end.wire.tx_bytes.Get() - first->second.byte_count);
-      link.load_fraction = std::max(
-          link.load_fraction.value_or(0),
-          bits / ToSeconds(GetMonotonicTime() - first->second.time) / end.control.rate_bps.Get());
+      link.load_fraction =
+          std::max(link.load_fraction.value_or(0),
+                   bits / ToSeconds(fabric.GetMachineTime(id).monotonic_time - first->second.time) /
+                       end.control.rate_bps.Get());
     }
   }
   return state;
@@ -76,6 +79,7 @@ class GraphCommand : public Command {
     CLI::Option* path = app.add_option(
         "TOPOLOGY", topology_path_, "Topology file (default: the running fabric, with its state)");
     AddRunDirectoryOption(app, run_directory_);
+    AddAllFlag(app, covers_all_machines_)->excludes(path);
     app.add_flag("--html", is_page_, "Print a self-contained page instead of DOT");
     AddDurationOption(app, "--interval", interval_,
                       "Time over which to measure loads (default: 1s)")
@@ -87,8 +91,9 @@ class GraphCommand : public Command {
     if (!topology_path_.empty()) {
       PrintGraph(LoadTopology(topology_path_), std::nullopt);
     } else {
-      const Fabric fabric = Fabric::Open(run_directory_);
-      PrintGraph(fabric.topology(), MeasureGraphState(fabric, interval_));
+      Inspector inspector(run_directory_, covers_all_machines_);
+      PrintGraph(inspector.fabric().topology(), MeasureGraphState(inspector, interval_));
+      WarnOfUnknownSwitches(inspector);
     }
     return ExitStatus::kSuccess;
   }
@@ -101,6 +106,7 @@ class GraphCommand : public Command {
 
   std::string topology_path_;
   std::filesystem::path run_directory_;
+  bool covers_all_machines_ = false;
   bool is_page_ = false;
   Duration interval_ = std::chrono::seconds(1);
 };

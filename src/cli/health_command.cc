@@ -3,7 +3,7 @@
 
 #include "base/system_time.h"
 #include "base/version.h"
-#include "cli/fabric_command.h"
+#include "cli/inspection_command.h"
 #include "cli/json_table.h"
 #include "management/launch/generation.h"
 #include "management/launch/holder_processes.h"
@@ -18,7 +18,7 @@ constexpr Duration kMinUnresponsiveTime = std::chrono::seconds(1);
 std::optional<Duration> FindStall(const Fabric& fabric, SwitchId id) {
   const Settings& settings = fabric.topology().settings;
   const Duration period = std::max(settings.probe_period, settings.max_probe_period).value();
-  const TimePoint now = GetMonotonicTime();
+  const TimePoint now = fabric.GetMachineTime(id).monotonic_time;
   const TimePoint batch_time = fabric.GetSharedState(id).service().last_time.Get();
   const Duration timeout = std::max(kMinUnresponsiveTime, kDeadIntervalPeriods * period);
   if (batch_time == TimePoint() || now - batch_time < timeout) return std::nullopt;
@@ -44,6 +44,15 @@ std::string DescribeTopologyMismatch(const Fabric& fabric, TopologyMismatch mism
                      mismatch.rack_count, mismatch.host_count);
 }
 
+std::string DescribeDeath(const Fabric& fabric, SwitchId id) {
+  const bool is_local = fabric.IsLocal(id);
+  if (is_local ? fabric.GetProcess(id).IsKeptDead() : fabric.reports().at(id).is_kept_dead)
+    return "was killed by `suvi fault kill`";
+  const std::string log_line =
+      is_local ? fabric.GetProcess(id).ReadLastLogLine() : fabric.reports().at(id).last_log_line;
+  return log_line.empty() ? "is dead" : "is dead; its log ends with: " + log_line;
+}
+
 // Returns nothing for a switch that runs, with all its links up, a route to every rack, and the
 // same racks and hosts as every switch that it reaches.
 std::optional<OrderedJson> FindProblem(const Fabric& fabric, SwitchId id) {
@@ -51,15 +60,9 @@ std::optional<OrderedJson> FindProblem(const Fabric& fabric, SwitchId id) {
   const auto describe = [&](std::string_view cause, const std::string& detail) {
     return OrderedJson{{"switch", node.name}, {"cause", cause}, {"detail", detail}};
   };
-  const SwitchProcess process = fabric.GetProcess(id);
-  const SwitchState state = process.GetStatus().state;
+  const SwitchState state = fabric.GetProcessStatus(id).state;
   if (state == SwitchState::kPaused) return describe("paused", "is paused");
-  if (state == SwitchState::kDead) {
-    if (process.IsKeptDead()) return describe("dead", "was killed by `suvi fault kill`");
-    const std::string log_line = process.ReadLastLogLine();
-    return describe("dead",
-                    log_line.empty() ? "is dead" : "is dead; its log ends with: " + log_line);
-  }
+  if (state == SwitchState::kDead) return describe("dead", DescribeDeath(fabric, id));
   if (const std::optional<Duration> duration = FindStall(fabric, id)) {
     return describe("unresponsive",
                     fmt::format("has run no batch for {:.1f} s", ToSeconds(*duration)));
@@ -138,28 +141,32 @@ void AddWarnings(const Fabric& fabric, SwitchId id, OrderedJson& warnings) {
 }
 
 // One switch speaks for the machine: the running one that reaches the most racks.
-void AddGenerationWarnings(const Fabric& fabric, OrderedJson& warnings) {
+void AddGenerationWarnings(const Inspector& inspector, OrderedJson& warnings) {
+  const Fabric& fabric = inspector.fabric();
   const SwitchId id = std::ranges::max(fabric.local_switches(), {}, [&](SwitchId candidate) {
     const bool is_running = fabric.GetProcessStatus(candidate).state == SwitchState::kRunning &&
                             !FindStall(fabric, candidate);
     return std::pair(is_running,
                      fabric.GetSharedState(candidate).counters().reachable_rack_count.Get());
   });
-  const auto add_warning = [&](std::string_view cause, const OrderedJson& neighbor,
-                               const std::string& detail) {
-    warnings.push_back({{"switch", fabric.topology().switches[id].name},
+  const auto add_warning = [&](SwitchId subject, std::string_view cause,
+                               const OrderedJson& neighbor, const std::string& detail) {
+    warnings.push_back({{"switch", fabric.topology().switches[subject].name},
                         {"neighbor", neighbor},
                         {"cause", cause},
                         {"detail", detail}});
   };
   const TopologyRevision own = ReadRevision(fabric);
-  if (own.is_changing) {
-    add_warning("apply_unfinished", nullptr, "is on a machine whose `suvi apply` has not finished");
-  }
-  for (const auto& [other_id, other] : ListRemoteRevisions(fabric, id)) {
+  const std::string unfinished_text = "is on a machine whose `suvi apply` has not finished";
+  if (own.is_changing) add_warning(id, "apply_unfinished", nullptr, unfinished_text);
+  const bool has_reports = inspector.covers_all_machines();
+  for (const auto& [other_id, other] :
+       has_reports ? ListReportedRevisions(fabric) : ListRemoteRevisions(fabric, id)) {
+    if (has_reports && other.is_changing)
+      add_warning(other_id, "apply_unfinished", nullptr, unfinished_text);
     if (other.digest == own.digest) continue;
     const TopologySwitch& node = fabric.topology().switches[other_id];
-    add_warning("generation_mismatch", node.name,
+    add_warning(id, "generation_mismatch", node.name,
                 fmt::format("runs generation {}, but {} ({}) runs {}", own.generation, node.name,
                             FormatEndpoint(node.endpoint),
                             other.generation == own.generation
@@ -168,29 +175,51 @@ void AddGenerationWarnings(const Fabric& fabric, OrderedJson& warnings) {
   }
 }
 
-OrderedJson DescribeHealth(const Fabric& fabric) {
+void AddHolderWarnings(const Fabric& fabric, OrderedJson& warnings) {
+  const auto add_warnings = [&](const std::vector<std::string>& names,
+                                const std::string& location) {
+    for (const std::string& name : names) {
+      warnings.push_back(
+          {{"switch", name},
+           {"neighbor", nullptr},
+           {"cause", "holder_dead"},
+           {"detail", location + "is dead, so it keeps no host port through a crash of its ToR"}});
+    }
+  };
+  add_warnings(ListDeadHolders(fabric.directory()), "");
+  for (const auto& [id, report] : fabric.reports()) {
+    add_warnings(report.dead_holders,
+                 fmt::format("of machine {} ",
+                             FormatIpv4Address(fabric.topology().switches[id].endpoint.address)));
+  }
+}
+
+OrderedJson DescribeHealth(const Inspector& inspector) {
+  const Fabric& fabric = inspector.fabric();
   OrderedJson warnings = OrderedJson::array();
   OrderedJson problems = OrderedJson::array();
   std::map<std::string, size_t> version_counts;
-  for (const SwitchId id : fabric.local_switches()) {
+  for (const SwitchId id : fabric.ListVisibleSwitches()) {
     if (const auto problem = FindProblem(fabric, id)) problems.push_back(*problem);
     const std::optional<std::string> version = fabric.FindVersion(id);
     if (!version) continue;
     ++version_counts[*version];
     AddWarnings(fabric, id, warnings);
   }
-  AddGenerationWarnings(fabric, warnings);
-  for (const std::string& name : ListDeadHolders(fabric.directory())) {
-    warnings.push_back(
-        {{"switch", name},
-         {"neighbor", nullptr},
-         {"cause", "holder_dead"},
-         {"detail", "is dead, so it keeps no host port through a crash of its ToR"}});
+  for (const auto& [id, reason] : inspector.unknown_switches()) {
+    const TopologySwitch& node = fabric.topology().switches[id];
+    problems.push_back(
+        {{"switch", node.name},
+         {"cause", "unknown"},
+         {"detail", fmt::format("({}) is unknown: {}", FormatEndpoint(node.endpoint), reason)}});
   }
+  AddGenerationWarnings(inspector, warnings);
+  AddHolderWarnings(fabric, warnings);
   // A stopped switch explains its neighbors' links, so it comes first.
   std::stable_partition(problems.begin(), problems.end(), [](const OrderedJson& problem) {
     return problem["cause"] == "dead" || problem["cause"] == "paused" ||
-           problem["cause"] == "unresponsive" || problem["cause"] == "fenced";
+           problem["cause"] == "unresponsive" || problem["cause"] == "fenced" ||
+           problem["cause"] == "unknown";
   });
   return {{"healthy", problems.empty()},
           {"version", FormatVersion(GetVersionNumber())},
@@ -225,6 +254,7 @@ class HealthCommand : public Command {
  public:
   explicit HealthCommand(CLI::App& app) {
     AddRunDirectoryOption(app, run_directory_);
+    AddAllFlag(app, covers_all_machines_);
     AddJsonFlag(app, is_json_);
   }
 
@@ -238,7 +268,9 @@ class HealthCommand : public Command {
   // A monitor that parses the JSON gets a document also when no fabric is up.
   [[nodiscard]] OrderedJson ReadHealth() const {
     try {
-      return DescribeHealth(Fabric::Open(run_directory_));
+      Inspector inspector(run_directory_, covers_all_machines_);
+      inspector.FetchAllReports({.has_holders = true});
+      return DescribeHealth(inspector);
     } catch (const OperationError& error) {
       if (!is_json_) throw;
       const OrderedJson problem = {
@@ -253,6 +285,7 @@ class HealthCommand : public Command {
   }
 
   std::filesystem::path run_directory_;
+  bool covers_all_machines_ = false;
   bool is_json_ = false;
 };
 

@@ -1,6 +1,6 @@
 #include <set>
 
-#include "cli/fabric_command.h"
+#include "cli/inspection_command.h"
 #include "cli/json_table.h"
 #include "cli/progress.h"
 #include "management/launch/ping.h"
@@ -40,7 +40,7 @@ std::vector<PingRequest> ListRequests(const Fabric& fabric, std::span<const Host
   std::vector<PingRequest> requests;
   for (const HostIndex source : hosts) {
     const RackId rack = GetHostLocation(fabric.topology(), source).rack;
-    if (!fabric.IsLocal(rack) || fabric.GetProcessStatus(rack).state != SwitchState::kRunning) {
+    if (!fabric.IsVisible(rack) || fabric.GetProcessStatus(rack).state != SwitchState::kRunning) {
       continue;
     }
     // Its replies test that direction.
@@ -53,22 +53,32 @@ std::vector<PingRequest> ListRequests(const Fabric& fabric, std::span<const Host
   return requests;
 }
 
-class PingCommand : public FabricCommand {
+// Returns the racks of `hosts`, or all if that is empty.
+std::vector<SwitchId> ListRacks(const Topology& topology, std::span<const HostIndex> hosts) {
+  std::set<SwitchId> racks;
+  for (const HostIndex host : hosts) racks.insert(GetHostLocation(topology, host).rack);
+  for (size_t rack = 0; hosts.empty() && rack < topology.addresses.rack_count(); ++rack)
+    racks.insert(rack);
+  return {racks.begin(), racks.end()};
+}
+
+class PingCommand : public InspectionCommand {
  public:
-  explicit PingCommand(CLI::App& app) : FabricCommand(app) {
+  explicit PingCommand(CLI::App& app) : InspectionCommand(app) {
     CLI::Option* hosts = app.add_option(
         "HOST", host_names_, "Host indexes or addresses (default: one host of each local rack)");
-    app.add_flag("--all-hosts", selects_all_hosts_, "Use every free local port")->excludes(hosts);
+    app.add_flag("--all-hosts", selects_all_hosts_, "Use every free port")->excludes(hosts);
     AddDurationOption(app, "--timeout", timeout_, "Longest wait for a reply (default: 3s)");
     AddJsonFlag(app, is_json_);
   }
 
  private:
-  void RunOnFabric(const Fabric& fabric) override {
+  void Inspect(Inspector& inspector) override {
+    const Fabric& fabric = inspector.fabric();
+    std::vector<HostIndex> hosts = ParseHosts(fabric.topology());
+    inspector.FetchReports(ListRacks(fabric.topology(), hosts));
     const std::vector<HostIndex> free_hosts = ListFreeHosts(fabric);
-    const std::vector<HostIndex> hosts = host_names_.empty()
-                                             ? SelectDefaultHosts(fabric, free_hosts)
-                                             : ParseHosts(fabric.topology());
+    if (hosts.empty()) hosts = SelectDefaultHosts(inspector, free_hosts);
     const std::vector<PingRequest> requests =
         ListRequests(fabric, hosts, free_hosts, /*are_named=*/!host_names_.empty());
     if (requests.empty()) {
@@ -76,21 +86,26 @@ class PingCommand : public FabricCommand {
     }
 
     ProgressReporter progress("ping");
-    PingResult replies = PingHosts(fabric, requests, timeout_, [&](size_t reply_count) {
+    PingResult replies = PingHosts(inspector, requests, timeout_, [&](size_t reply_count) {
       progress.Update(reply_count, requests.size());
     });
     progress.Clear();
     const OrderedJson result = DescribeResult(std::move(replies));
-    is_json_ ? PrintJson(result) : PrintSummary(result, hosts.size());
+    is_json_ ? PrintJson(AddUnknownSwitches(inspector, result))
+             : PrintSummary(result, hosts.size());
+    if (!is_json_) WarnOfUnknownSwitches(inspector);
     if (!result["failures"].empty()) throw OperationError("some echo requests got no reply");
+    if (!inspector.unknown_switches().empty())
+      throw OperationError("some ToRs could not be asked to send echo requests");
   }
 
   // Host port 0 represents a rack without a free one.
-  std::vector<HostIndex> SelectDefaultHosts(const Fabric& fabric,
+  std::vector<HostIndex> SelectDefaultHosts(const Inspector& inspector,
                                             const std::vector<HostIndex>& free_hosts) const {
+    const Fabric& fabric = inspector.fabric();
     std::vector<HostIndex> hosts;
     for (size_t rack = 0; rack < fabric.topology().addresses.rack_count(); ++rack) {
-      if (!fabric.IsLocal(rack)) continue;
+      if (!fabric.IsLocal(rack) && !inspector.covers_all_machines()) continue;
       std::vector<HostIndex> rack_hosts = ListRackHosts(fabric.topology().addresses, rack);
       const HostIndex first_host = rack_hosts.front();
       std::erase_if(rack_hosts,
@@ -106,7 +121,7 @@ class PingCommand : public FabricCommand {
     const NameIndex names(topology);
     std::set<HostIndex> hosts;
     for (const std::string& name : host_names_) hosts.insert(names.GetHost(name));
-    if (hosts.size() < 2) throw InputError("ping needs at least two different hosts, or none");
+    if (hosts.size() == 1) throw InputError("ping needs at least two different hosts, or none");
     return {hosts.begin(), hosts.end()};
   }
 

@@ -1,13 +1,13 @@
-#include "cli/fabric_command.h"
+#include "cli/inspection_command.h"
 #include "cli/json_table.h"
 #include "management/launch/metrics.h"
 
 namespace suvi {
 namespace {
 
-class StatsCommand : public FabricCommand {
+class StatsCommand : public InspectionCommand {
  public:
-  explicit StatsCommand(CLI::App& app) : FabricCommand(app) {
+  explicit StatsCommand(CLI::App& app) : InspectionCommand(app) {
     AddJsonFlag(app, is_json_);
     CLI::Option* links =
         app.add_flag("--links", shows_links_, "Print a table of links instead of switches");
@@ -15,9 +15,11 @@ class StatsCommand : public FabricCommand {
   }
 
  private:
-  void RunOnFabric(const Fabric& fabric) override {
-    const OrderedJson stats = CollectStats(fabric);
-    if (is_json_) return PrintJson(stats);
+  void Inspect(Inspector& inspector) override {
+    const Fabric& fabric = inspector.fabric();
+    inspector.FetchAllReports();
+    OrderedJson stats = CollectStats(fabric);
+    if (is_json_) return PrintJson(AddUnknownSwitches(inspector, std::move(stats)));
     if (shows_links_) {
       PrintTable(stats["links"],
                  {"from", "to", "up", "rate_bps", "round_trip_s", "tx_bytes", "tx_data_packets",
@@ -32,6 +34,7 @@ class StatsCommand : public FabricCommand {
     for (const auto& total : stats["totals"].items()) {
       fmt::print("{:20} {}\n", total.key(), FormatField(total.key(), total.value()));
     }
+    WarnOfUnknownSwitches(inspector);
   }
 
   bool is_json_ = false;

@@ -1,5 +1,5 @@
 #include "base/version.h"
-#include "cli/fabric_command.h"
+#include "cli/inspection_command.h"
 #include "cli/json_table.h"
 #include "core/link/link_terms.h"
 #include "management/launch/generation.h"
@@ -40,7 +40,9 @@ OrderedJson DescribeHost(const Fabric& fabric, HostIndex host) {
   return {{"index", host},
           {"name", GetHostName(topology, host)},
           {"switch", topology.switches[location.rack].name},
-          {"socket", fabric.GetHostSocketPath(host).string()},
+          {"socket", fabric.IsLocal(location.rack)
+                         ? OrderedJson(fabric.GetHostSocketPath(host).string())
+                         : OrderedJson()},
           {"ip", FormatIpv4Address(topology.addresses.GetHostAddress(location))},
           {"prefix_length", topology.addresses.rack_prefix_length},
           {"gateway_ip", FormatIpv4Address(topology.addresses.GetGatewayAddress(location.rack))},
@@ -63,10 +65,11 @@ OrderedJson DescribeFabric(const Fabric& fabric) {
       {"directory", fabric.directory().string()},
       {"switches", OrderedJson::array()},
       {"hosts", OrderedJson::array()}};
-  for (const SwitchId id : fabric.local_switches()) {
+  const std::vector<SwitchId> ids = fabric.ListVisibleSwitches();
+  for (const SwitchId id : ids) {
     status["switches"].push_back(DescribeSwitch(fabric, id));
   }
-  for (const HostIndex host : fabric.ListLocalHosts()) {
+  for (const HostIndex host : fabric.ListHosts(ids)) {
     status["hosts"].push_back(DescribeHost(fabric, host));
   }
   return status;
@@ -94,13 +97,18 @@ void PrintStatus(OrderedJson status) {
   }
 }
 
-class StatusCommand : public FabricCommand {
+class StatusCommand : public InspectionCommand {
  public:
-  explicit StatusCommand(CLI::App& app) : FabricCommand(app) { AddJsonFlag(app, is_json_); }
+  explicit StatusCommand(CLI::App& app) : InspectionCommand(app) { AddJsonFlag(app, is_json_); }
 
  private:
-  void RunOnFabric(const Fabric& fabric) override {
-    is_json_ ? PrintJson(DescribeFabric(fabric)) : PrintStatus(DescribeFabric(fabric));
+  void Inspect(Inspector& inspector) override {
+    const Fabric& fabric = inspector.fabric();
+    inspector.FetchAllReports();
+    OrderedJson status = DescribeFabric(fabric);
+    if (is_json_) return PrintJson(AddUnknownSwitches(inspector, std::move(status)));
+    PrintStatus(std::move(status));
+    WarnOfUnknownSwitches(inspector);
   }
 
   bool is_json_ = false;

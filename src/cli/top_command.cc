@@ -2,7 +2,7 @@
 #include <thread>
 
 #include "base/system_time.h"
-#include "cli/fabric_command.h"
+#include "cli/inspection_command.h"
 #include "cli/json_table.h"
 #include "management/launch/fabric_directory.h"
 
@@ -31,11 +31,13 @@ struct FabricSample {
   SampleMap<HostSample> hosts;
 };
 
-FabricSample SampleFabric(const Fabric& fabric) {
+FabricSample SampleFabric(Inspector& inspector) {
+  inspector.FetchAllReports();
+  const Fabric& fabric = inspector.fabric();
   FabricSample sample;
-  for (const SwitchId id : fabric.local_switches()) {
+  for (const SwitchId id : fabric.ListVisibleSwitches()) {
     const SwitchCounters counters = fabric.ReadCounters(id);
-    const TimePoint time = GetMonotonicTime();
+    const TimePoint time = fabric.GetMachineTime(id).monotonic_time;
     for (const LinkEndSnapshot& end : fabric.ReadLinkEnds(id)) {
       sample.links[{id, end.neighbor}] = {end, id, time};
     }
@@ -84,13 +86,24 @@ OrderedJson DescribeInterval(const Fabric& fabric, const LinkSample& first,
           {"lost_datagrams", last.link.lost_datagrams.Get() - first.link.lost_datagrams.Get()}};
 }
 
+// Another machine's counters begin again with its `suvi up`, and its clock with its boot.
+bool IsSuccessor(const LinkSample& first, const LinkSample& last) {
+  return last.time > first.time && last.wire.tx_bytes.Get() >= first.wire.tx_bytes.Get();
+}
+
+bool IsSuccessor(const HostSample& first, const HostSample& last) {
+  return last.time > first.time && last.port.rx_bytes.Get() >= first.port.rx_bytes.Get() &&
+         last.port.tx_bytes.Get() >= first.port.tx_bytes.Get();
+}
+
 template <typename Sample>
 OrderedJson ListBusiest(const Fabric& fabric, const SampleMap<Sample>& first,
                         const SampleMap<Sample>& last, size_t row_count) {
   std::vector<OrderedJson> rows;
   rows.reserve(last.size());
   for (const auto& [key, sample] : last) {
-    if (first.contains(key)) rows.push_back(DescribeInterval(fabric, first.at(key), sample));
+    if (first.contains(key) && IsSuccessor(first.at(key), sample))
+      rows.push_back(DescribeInterval(fabric, first.at(key), sample));
   }
   std::stable_sort(rows.begin(), rows.end(), [](const auto& left, const auto& right) {
     return left["load_fraction"] > right["load_fraction"];
@@ -99,9 +112,9 @@ OrderedJson ListBusiest(const Fabric& fabric, const SampleMap<Sample>& first,
   return rows;
 }
 
-class TopCommand : public FabricCommand {
+class TopCommand : public InspectionCommand {
  public:
-  explicit TopCommand(CLI::App& app) : FabricCommand(app) {
+  explicit TopCommand(CLI::App& app) : InspectionCommand(app) {
     AddJsonFlag(app, is_json_);
     AddDurationOption(app, "--interval", interval_, "Length of each sample (default: 1s)");
     AddIntegerOption(app, "--count", sample_count_, 1, UINT64_MAX,
@@ -112,34 +125,39 @@ class TopCommand : public FabricCommand {
   }
 
  private:
-  void RunOnFabric(const Fabric& fabric) override {
+  void Inspect(Inspector& inspector) override {
+    const Fabric& fabric = inspector.fabric();
     if (interval_ == Duration::zero()) throw InputError("--interval: must be greater than 0");
     const bool is_live = !is_json_ && isatty(STDOUT_FILENO) != 0;
     const DirectoryLock lock(fabric.directory());
     lock.Release();
-    FabricSample previous = SampleFabric(fabric);
+    FabricSample previous = SampleFabric(inspector);
     for (uint64_t index = 0; index < sample_count_.value_or(is_live ? UINT64_MAX : 1); ++index) {
       std::this_thread::sleep_for(interval_);
       lock.RequireDirectory();
       if (fabric.IsOutdated())
         throw OperationError("the topology has changed; run `suvi top` again");
-      FabricSample current = SampleFabric(fabric);
+      FabricSample current = SampleFabric(inspector);
       if (is_live) fmt::print("{}", kClearScreen);
-      PrintInterval(fabric, previous, current);
+      PrintInterval(inspector, previous, current);
       static_cast<void>(std::fflush(stdout));
       previous = std::move(current);
     }
   }
 
-  void PrintInterval(const Fabric& fabric, const FabricSample& first,
+  void PrintInterval(const Inspector& inspector, const FabricSample& first,
                      const FabricSample& last) const {
+    const Fabric& fabric = inspector.fabric();
     const OrderedJson links = ListBusiest(fabric, first.links, last.links, link_count_);
     const OrderedJson hosts = ListBusiest(fabric, first.hosts, last.hosts, host_count_);
-    if (is_json_) return PrintJson({{"links", links}, {"hosts", hosts}});
+    if (is_json_)
+      return PrintJson(AddUnknownSwitches(inspector, {{"links", links}, {"hosts", hosts}}));
     PrintTable(links);
-    if (hosts.empty()) return;
-    fmt::print("\n");
-    PrintTable(hosts);
+    if (!hosts.empty()) {
+      fmt::print("\n");
+      PrintTable(hosts);
+    }
+    WarnOfUnknownSwitches(inspector);
   }
 
   bool is_json_ = false;

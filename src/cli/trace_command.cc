@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "cli/fabric_command.h"
+#include "cli/inspection_command.h"
 #include "cli/route_rows.h"
 #include "core/config/values.h"
 #include "core/wire/flow_hash.h"
@@ -38,7 +38,8 @@ OrderedJson SelectCandidate(const OrderedJson& candidates, const std::string& ne
 }
 
 // Asks each switch on the way, from `id` on, where it would send the flow's next packet.
-OrderedJson TraceFlow(const Fabric& fabric, SwitchId id, RackId rack, uint32_t flow_hash) {
+OrderedJson TraceFlow(Inspector& inspector, SwitchId id, RackId rack, uint32_t flow_hash) {
+  const Fabric& fabric = inspector.fabric();
   const Topology& topology = fabric.topology();
   OrderedJson hops = OrderedJson::array();
   const auto finish = [&](std::string_view result) -> OrderedJson {
@@ -46,13 +47,17 @@ OrderedJson TraceFlow(const Fabric& fabric, SwitchId id, RackId rack, uint32_t f
   };
   std::deque<SwitchLabel> source_route;
   for (;;) {
-    if (!fabric.IsLocal(id)) return finish("remote");
+    inspector.FetchReports(std::array{id});
+    if (!fabric.IsVisible(id))
+      return finish(inspector.covers_all_machines() ? "unknown" : "remote");
     const SwitchState state = fabric.GetProcessStatus(id).state;
     if (state != SwitchState::kRunning) return finish(GetName(state));
     if (id == rack) return finish("reached");
     if (hops.size() == topology.switches.size()) return finish("too_many_hops");
-    const nlohmann::json answer = fabric.SendRequest(
+    const Inspector::Request request(
         id, {{"command", "explain_hop"}, {"flow_hash", flow_hash}, {"rack", rack}});
+    const nlohmann::json answer = inspector.SendRequests({&request, 1}).front();
+    if (answer.is_null()) return finish("unknown");
     if (!source_route.empty()) source_route.pop_front();
     // A switch with an equally long route of its own replaces the source route.
     if (answer.at("route").at("distance") == source_route.size() + 1) source_route.clear();
@@ -101,9 +106,9 @@ void PrintTrace(const OrderedJson& trace) {
              trace["result"].get<std::string>());
 }
 
-class TraceCommand : public FabricCommand {
+class TraceCommand : public InspectionCommand {
  public:
-  explicit TraceCommand(CLI::App& app) : FabricCommand(app) {
+  explicit TraceCommand(CLI::App& app) : InspectionCommand(app) {
     app.add_option("SRC", source_, "Host index, name or address, or an address in a prefix")
         ->required();
     app.add_option("DST", destination_, "Host index, name or address, or an address in a prefix")
@@ -118,7 +123,8 @@ class TraceCommand : public FabricCommand {
   }
 
  private:
-  void RunOnFabric(const Fabric& fabric) override {
+  void Inspect(Inspector& inspector) override {
+    const Fabric& fabric = inspector.fabric();
     const Topology& topology = fabric.topology();
     const NameIndex names(topology);
     key_.source = ResolveAddress(topology, source_);
@@ -128,10 +134,11 @@ class TraceCommand : public FabricCommand {
     key_.protocol = kProtocols.at(protocol_);
     if (key_.protocol == IPPROTO_ICMP) key_.source_port = key_.destination_port = 0;
     const SwitchId first_id = first_switch_.empty() ? source.rack : names.GetSwitch(first_switch_);
-    fabric.RequireLocal(first_id);
+    if (!inspector.covers_all_machines()) fabric.RequireLocal(first_id);
 
-    const OrderedJson trace = TraceFlow(fabric, first_id, destination.rack, HashFlow(key_));
-    is_json_ ? PrintJson(trace) : PrintTrace(trace);
+    const OrderedJson trace = TraceFlow(inspector, first_id, destination.rack, HashFlow(key_));
+    is_json_ ? PrintJson(AddUnknownSwitches(inspector, trace)) : PrintTrace(trace);
+    if (!is_json_) WarnOfUnknownSwitches(inspector);
     if (trace["result"] != "reached" && trace["result"] != "remote") {
       throw OperationError("the path does not reach " + topology.switches[destination.rack].name);
     }

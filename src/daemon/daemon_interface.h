@@ -33,8 +33,11 @@
 //     a bound on the rest, including the queue of a TAP device.
 //   {"command": "explain_hop", "flow_hash": N, "rack": N}
 //     The HopExplanation, in the same form.
-//   {"command": "echo", "targets": [[rack, port, source_port], ...], "start_time_ns": N}
-//     Calls RackEcho::Exchange for each target, and responds {"round_trips_s": [N or null, ...]}.
+//   {"command": "echo", "targets": [[first_rack, port, source_port, rack_count], ...],
+//    "start_time_ns": N}
+//     Calls RackEcho::Exchange for each rack, and responds {"round_trips_ns": [N or null, ...]}.
+//   {"command": "relay_queries", "client_id": N}
+//     Responds {}, and then exchanges the records of core/wire/query_record.h.
 //   {"command": "hand_over"}
 //     Begins the exchange of daemon/handover/handover_channel.h.
 //   {"command": "capture", "host_port": N} or {"command": "capture", "link_port": N}
@@ -72,6 +75,14 @@ inline constexpr const char* kCheckResponse = "can start\n";
 inline constexpr const char* kLockExtension = ".lock";
 inline constexpr off_t kOwnerLockOffset = 0;
 inline constexpr off_t kSuccessorLockOffset = 1;
+
+inline constexpr const char* kLogExtension = ".log";
+// The file exists while no supervisor may restart the switch.
+inline constexpr const char* kKeptDeadExtension = ".killed";
+inline constexpr const char* kActionLogFileName = "actions.jsonl";
+
+// Of one echo request.
+inline constexpr size_t kMaxEchoTargetCount = 1024;
 
 // File names within the run directory. Sockets are named by number, so that their names are short.
 // The bytes of a ConfiguredGraph, which all switches map. It is replaced, and never changed.

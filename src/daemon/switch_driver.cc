@@ -13,6 +13,7 @@
 #include "base/system_time.h"
 #include "core/link/link_terms.h"
 #include "core/runtime/packet.h"
+#include "core/switch/query_relay.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/holder/holder_requests.h"
 #include "daemon/io/failed_host_port.h"
@@ -59,6 +60,8 @@ SwitchDriver::SwitchDriver(SwitchConfig& config, SharedState state, CustodyMemor
             &heartbeat_.state()) {
   heartbeat_.FinishStart();
   links_.SetStrayHelloHandler(std::bind_front(&SwitchDriver::AnswerStrayHello, this));
+  control_.SetQueryHandler(
+      [this](Bytes record) { needs_next_batch_ |= queries_.HandleRecord(record); });
   if (const std::string reason = core_.discard_reason(); !reason.empty()) {
     PrintWarning("starting without the stored state: " + reason);
   }
@@ -158,7 +161,7 @@ void SwitchDriver::Run() {
     heartbeat_.RecordProgress(now);
     core_.BeginBatch(now, wake_delay);
     deadline = RunBatch(now);
-    if (HasPendingHostWork() || std::exchange(is_reconfigured_, false)) deadline = now;
+    if (HasPendingHostWork() || std::exchange(needs_next_batch_, false)) deadline = now;
     heartbeat_.FinishBatch(std::max(deadline, core_.scheduler().GetEarliestTime()));
   }
 }
@@ -227,6 +230,7 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
   control_.HandleRequests([this](const nlohmann::json& request, ControlConnection& connection) {
     HandleRequest(request, connection);
   });
+  if (queries_.has_work()) deadline = std::min(deadline, ServeQueries(now));
   if (!hosts_.empty()) {
     holders_.Synchronize(now);
     deadline = std::min(deadline, holders_.deadline());

@@ -68,6 +68,10 @@ class SwitchDriver final : private SwitchOutput {
   [[nodiscard]] bool HasPendingHostWork() const;
 
   void HandleRequest(const nlohmann::json& request, ControlConnection& connection);
+  // Only a request that a query may carry. Throws InputError for any other.
+  nlohmann::json AnswerReadOnlyRequest(const nlohmann::json& request);
+  // Returns the next deadline.
+  TimePoint ServeQueries(TimePoint now);
   // Returns false, and changes nothing, if the configuration needs a new process.
   bool Reconfigure();
   void UpdatePortPrefixes();
@@ -105,13 +109,14 @@ class SwitchDriver final : private SwitchOutput {
   // Last, because its constructor increments start_count, which signals readiness.
   EmulatedSwitch core_;
 
+  QueryRelay& queries_ = core_.queries();
   PollSet poll_set_;
   // The hosts that have a reload.
   size_t reload_count_ = 0;
   // The last SourcePermits::step_count for which each port has an input end.
   uint64_t recorded_step_count_ = 0;
-  // In this batch, after the core has returned its deadline.
-  bool is_reconfigured_ = false;
+  // A command has given the core work in this batch, after it had returned its deadline.
+  bool needs_next_batch_ = false;
   // The core's prefixes, until config_ has them too.
   std::optional<std::vector<HostPrefix>> next_prefixes_;
   // The hellos from unknown sources that may still be checked before stray_hello_refill_time_.

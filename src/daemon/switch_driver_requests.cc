@@ -10,7 +10,9 @@
 #include "base/text_file.h"
 #include "core/config/live_fields.h"
 #include "core/routing/route_table.h"
+#include "core/switch/query_relay.h"
 #include "daemon/control/inspection_json.h"
+#include "daemon/control/query_messages.h"
 #include "daemon/control/switch_config_json.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/handover/handover_channel.h"
@@ -88,12 +90,9 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
       if (!hosts_[port].reload)
         connection.Respond(FormatPortJson(*hosts_[port].port, state_, port));
     });
-  } else if (command == "explain_hop") {
-    const size_t flow_hash = GetIndexField(request, "flow_hash", size_t{1} << 32);
-    const size_t rack = GetIndexField(request, "rack", config_.addresses.rack_count());
-    connection.Respond(ConvertToJson(core_.ExplainHop(flow_hash, rack)));
-  } else if (command == "echo") {
-    connection.Respond(ExchangeEchoes(request));
+  } else if (command == "relay_queries") {
+    connection.StartRelay(GetIndexField(request, "client_id", size_t{1} << 32));
+    connection.Respond(nlohmann::json::object());
   } else if (command == "hand_over") {
     // The successor does not inherit a device that is closing, and so cannot count its losses.
     connection.Defer([this, &connection] {
@@ -119,8 +118,27 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
     control_.WriteOutput();
     std::_Exit(0);
   } else {
-    throw InputError(fmt::format("unknown command \"{}\"", command));
+    connection.Respond(AnswerReadOnlyRequest(request));
   }
+}
+
+nlohmann::json SwitchDriver::AnswerReadOnlyRequest(const nlohmann::json& request) {
+  const auto command = request.at("command").get<std::string>();
+  if (command == "echo") return ExchangeEchoes(request);
+  if (command != "explain_hop") throw InputError(fmt::format("unknown command \"{}\"", command));
+  const size_t flow_hash = GetIndexField(request, "flow_hash", size_t{1} << 32);
+  const size_t rack = GetIndexField(request, "rack", config_.addresses.rack_count());
+  return ConvertToJson(core_.ExplainHop(flow_hash, rack));
+}
+
+TimePoint SwitchDriver::ServeQueries(TimePoint now) {
+  return queries_.Serve(
+      now,
+      [&](Bytes question) {
+        return AnswerQuestion(question, ".", config_,
+                              std::bind_front(&SwitchDriver::AnswerReadOnlyRequest, this));
+      },
+      [&](uint32_t client_id, Bytes record) { control_.DeliverQueryRecord(client_id, record); });
 }
 
 bool SwitchDriver::Reconfigure() {
@@ -129,7 +147,7 @@ bool SwitchDriver::Reconfigure() {
   if (!DiffersOnlyInLiveFields(config_, next) || !core_.CanReconfigure(next)) return false;
   std::filesystem::rename(path, GetConfigFileName(config_.name));
   core_.Reconfigure(next);
-  is_reconfigured_ = true;
+  needs_next_batch_ = true;
   next_prefixes_ = std::exchange(next.addresses.prefixes, config_.addresses.prefixes);
   links_.UpdateNeighbors([&] { CopyLiveFields(next, config_); });
   UpdatePortPrefixes();
@@ -174,13 +192,19 @@ nlohmann::json SwitchDriver::ExchangeEchoes(const nlohmann::json& request) {
   const TimePoint start_time(Duration(request.at("start_time_ns").get<int64_t>()));
   nlohmann::json round_trips = nlohmann::json::array();
   for (const nlohmann::json& fields : request.at("targets")) {
-    const EchoTarget target{fields.at(0), fields.at(1), fields.at(2)};
-    const std::optional<Duration> round_trip = target.rack < config_.addresses.rack_count()
-                                                   ? core_.ExchangeEcho(target, start_time)
-                                                   : std::nullopt;
-    round_trips.push_back(round_trip ? nlohmann::json(ToSeconds(*round_trip)) : nlohmann::json());
+    EchoTarget target{fields.at(0), fields.at(1), fields.at(2)};
+    const size_t rack_count = fields.at(3);
+    if (rack_count > kMaxEchoTargetCount - round_trips.size()) {
+      throw InputError(fmt::format("targets has over {} racks", kMaxEchoTargetCount));
+    }
+    for (size_t index = 0; index < rack_count; ++index, ++target.rack) {
+      const std::optional<Duration> round_trip = target.rack < config_.addresses.rack_count()
+                                                     ? core_.ExchangeEcho(target, start_time)
+                                                     : std::nullopt;
+      round_trips.push_back(round_trip ? nlohmann::json(round_trip->count()) : nlohmann::json());
+    }
   }
-  return {{"round_trips_s", round_trips}};
+  return {{"round_trips_ns", round_trips}};
 }
 
 bool SwitchDriver::HasClosingPort() const {

@@ -229,6 +229,8 @@ std::optional<Duration> EmulatedSwitch::ExchangeEcho(EchoTarget target, TimePoin
   return parts_->core.echo().Exchange(target, start_time);
 }
 
+QueryRelay& EmulatedSwitch::queries() { return parts_->core.queries(); }
+
 HopExplanation EmulatedSwitch::ExplainHop(uint32_t flow_hash, RackId destination) const {
   return parts_->core.ExplainHop(flow_hash, destination);
 }

@@ -11,6 +11,7 @@
 
 namespace suvi {
 
+class QueryRelay;
 class ReceiveArena;
 class RouteTable;
 struct ProxyDrains;
@@ -109,6 +110,7 @@ class EmulatedSwitch {
   [[nodiscard]] HopExplanation ExplainHop(uint32_t flow_hash, RackId destination) const;
   // Only for a ToR; see RackEcho::Exchange.
   std::optional<Duration> ExchangeEcho(EchoTarget target, TimePoint start_time);
+  [[nodiscard]] QueryRelay& queries();
 
  private:
   struct Parts;

@@ -9,7 +9,6 @@
 namespace suvi {
 namespace {
 
-constexpr uint64_t kLayoutVersion = 0x08'69'76'75'73;  // "suvi", then 8.
 constexpr const char* kLayoutError =
     "the switch's state file has another layout version or size; stop a fabric of another "
     "release with `suvi down`";

@@ -168,6 +168,14 @@ class SharedState {
   // Calls `access` again if a Reconfigure has changed the ports meanwhile.
   void AccessPorts(const std::function<void()>& access) const;
 
+  // Returns what the commands that inspect a switch read, for another machine: a few dozen bytes
+  // for each link and host port. Drains are as at `now`.
+  [[nodiscard]] std::vector<uint8_t> FormatSnapshot(TimePoint now, bool has_events) const;
+  // The inverse, into GetSnapshotMemorySize() bytes of zeroed, 8-byte aligned `memory`. The result
+  // has no RackTraffic. Throws OperationError if `snapshot` is malformed or of another layout.
+  static SharedState ParseSnapshot(Bytes snapshot, MutableBytes memory);
+  static size_t GetSnapshotMemorySize() { return sizeof(Header); }
+
   // The port of the link to `neighbor`. While a change of topology is being applied, it can differ
   // from the one in the stored topology.
   [[nodiscard]] std::optional<PortIndex> FindPort(SwitchLabel neighbor) const;
@@ -200,6 +208,7 @@ class SharedState {
     Duration delay;
   };
   struct PortState;
+  static constexpr uint64_t kLayoutVersion = 0x08'69'76'75'73;  // "suvi", then 8.
 
   struct Header {
     uint64_t layout_version;
@@ -222,6 +231,9 @@ class SharedState {
 
   static size_t GetSize(size_t port_count, size_t rack_count);
 
+  // Passes the fields of a snapshot to a SnapshotWriter or a SnapshotReader.
+  template <typename Archive>
+  void TransferSnapshot(Archive& archive) const;
   // Searches the ports below `end`.
   [[nodiscard]] std::optional<PortIndex> FindLink(SwitchLabel neighbor, size_t end) const;
   [[nodiscard]] bool HasPorts(const SwitchConfig& config) const;

@@ -14,7 +14,6 @@ from pathlib import Path
 
 from harness import REPOSITORY, SUVI, TIMEOUT_S, Fabric, StreamClient, wait_until
 
-MACHINE_COUNT = 8
 PAYLOAD_SIZE = 1222
 FRAME_BITS = 8 * (PAYLOAD_SIZE + 42)
 SCRIPTS = {
@@ -40,11 +39,11 @@ class Testbed:
 
     __test__ = False
 
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, machine_count: int = 8) -> None:
         self.root = root
         self.prefix = f"suvi-manual-{os.getpid()}-"
         self.machines = {index: Fabric(root / f"10.0.0.{index}")
-                         for index in range(1, MACHINE_COUNT + 1)}
+                         for index in range(1, machine_count + 1)}
         (root / "bin").mkdir()
         (root / "bin/suvi").symlink_to(SUVI)
         for name, text in SCRIPTS.items():
@@ -56,7 +55,7 @@ class Testbed:
         self.run_block(f"""
 ip netns add ${{PREFIX}}0
 ip -n ${{PREFIX}}0 link add underlay up mtu 1500 type bridge
-for index in $(seq {MACHINE_COUNT}); do
+for index in $(seq {len(self.machines)}); do
   ip netns add $PREFIX$index
   ip -n ${{PREFIX}}0 link add port$index up master underlay type veth peer eth0 netns $PREFIX$index
   ip -n $PREFIX$index link set lo up
@@ -68,7 +67,7 @@ done""")
     def __exit__(self, *exception: object) -> None:
         for machine in self.machines.values():
             machine.stop()
-        self.run_block(f"seq -f $PREFIX%g 0 {MACHINE_COUNT} | xargs -n1 ip netns delete")
+        self.run_block(f"seq -f $PREFIX%g 0 {len(self.machines)} | xargs -n1 ip netns delete")
 
     def run_block(self, text: str) -> None:
         """Stops at the first error. Variables and functions carry over to the next block."""
@@ -179,6 +178,9 @@ def run_procedures(root: Path, link_rate_bps: int, load: float,
             end_time = time.monotonic()
             testbed.wait_until_healthy(indexes)
             healthy_time = time.monotonic()
+            # A stall of a busy machine can take a link down for a moment.
+            testbed.run_block(f"check_health() {{ {blocks['See the whole fabric'][0]} }}\n"
+                              "check_health || check_health || { sleep 2; check_health; }")
             gap_s = 0.0
             for sender, receiver in pairs:
                 receipts = recorder.receipts[sender.ip, receiver.ip]

@@ -4,12 +4,13 @@
 #include "core/link/probe_pacer.h"
 #include "core/link/socket_overflows.h"
 #include "core/switch/edge.h"
+#include "core/switch/query_relay.h"
 
 namespace suvi {
 
 // One switch, without I/O or a clock. Its caller runs batches: BeginBatch, the input that is
 // waiting, FinishBatch. Output can go to the ports during any of these calls.
-class SwitchCore : private LinkListener {
+class SwitchCore : private LinkListener, private QueryLinks {
  public:
   SwitchCore(const SwitchConfig& config, SwitchCounters& counters, LinkPorts& ports,
              HostLinks& host_links, HeartbeatState& heartbeats, uint64_t seed, TimePoint now,
@@ -56,6 +57,7 @@ class SwitchCore : private LinkListener {
   }
 
   [[nodiscard]] const RouteTable& routes() const { return routes_; }
+  [[nodiscard]] QueryRelay& queries() { return queries_; }
   [[nodiscard]] WaitReporter& waits() { return context_.waits; }
   bool FloodDrainsByProxy(const ProxyDrains& drains) { return routes_.FloodDrainsByProxy(drains); }
   [[nodiscard]] bool IsIdle() const;
@@ -93,6 +95,10 @@ class SwitchCore : private LinkListener {
   // Returns the probe to send on `port` now, valid until the next call, or nothing.
   Bytes PollProbe(PortIndex port, bool is_period_start);
   [[nodiscard]] RouteView InspectRoute(RackId rack) const;
+  // Also a drained link does.
+  [[nodiscard]] bool CarriesQueries(PortIndex port) const;
+  bool SendQueryRecord(SwitchLabel neighbor, Bytes record) override;
+  [[nodiscard]] std::vector<SwitchLabel> ListDownNeighbors() const override;
 
   SwitchContext context_;
   LinkPorts& ports_;
@@ -133,6 +139,7 @@ class SwitchCore : private LinkListener {
   TimePoint load_interval_start_;
   TimePoint period_end_;
   TimePoint memory_release_time_;
+  QueryRelay queries_{context_.config.label, *this};
 };
 
 }  // namespace suvi

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/system_time.h"
+#include "core/wire/record.h"
 #include "daemon/control/capture_record.h"
 #include "daemon/io/socket_calls.h"
 
@@ -15,6 +16,8 @@ namespace {
 
 constexpr size_t kMaxRequestSize = 4096;
 constexpr int kMaxCaptureBacklogSize = 4 << 20;
+// Of the query records that one batch takes from a connection.
+constexpr size_t kQueryReadSize = 16 << 10;
 // One for each port of the largest switch.
 constexpr size_t kMaxCaptureCount = kMaxHostsPerRack + kMaxLinksPerSwitch;
 constexpr size_t kMaxCaptureCountAtLowLimit = 12;
@@ -45,7 +48,23 @@ std::optional<std::string> ControlConnection::ReadRequest() {
   if (line_end == std::string::npos && size > 0 && input_.size() < kMaxRequestSize) {
     return std::nullopt;
   }
-  return input_.substr(0, line_end);
+  std::string line = input_.substr(0, line_end);
+  input_.erase(0, line.size() + 1);
+  return line;
+}
+
+void ControlConnection::ReadQueryRecords(const std::function<void(Bytes)>& handler) {
+  std::array<char, kQueryReadSize> buffer;
+  const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
+  if (size == 0 || (size < 0 && errno != EAGAIN)) return Close();
+  if (size > 0) input_.append(buffer.data(), size);
+  Bytes rest(reinterpret_cast<const uint8_t*>(input_.data()), input_.size());
+  while (rest.size() >= kRecordPrefixSize && GetRecordSize(rest) <= rest.size()) {
+    if (GetRecordSize(rest) < kRecordPrefixSize) return Close();
+    handler(rest.first(GetRecordSize(rest)));
+    rest = rest.subspan(GetRecordSize(rest));
+  }
+  input_.erase(0, input_.size() - rest.size());
 }
 
 void ControlConnection::RunDeferredHandler() try {
@@ -58,7 +77,7 @@ void ControlConnection::WriteOutput() {
   if (state_ != State::kResponding || output_.empty()) return;
   const ssize_t size = send(socket_.get(), output_.data(), output_.size(), MSG_NOSIGNAL);
   if (size >= 0) output_.erase(0, size);
-  if ((size < 0 && errno != EAGAIN) || (output_.empty() && !capture_point_)) {
+  if ((size < 0 && errno != EAGAIN) || (output_.empty() && !is_streaming())) {
     state_ = State::kClosed;
   }
 }
@@ -73,8 +92,9 @@ ControlServer::ControlServer(const std::string& path) : listener_(ListenOnUnixSo
 void ControlServer::AddToPoll(PollSet& poll_set) {
   poll_set.Add(listener_, POLLIN, listener_events_);
   for (ControlConnection& connection : connections_) {
-    const int events = (connection.state_ == ControlConnection::State::kReading ? POLLIN : 0) |
-                       (connection.capture_point_ ? POLLRDHUP : 0) |
+    const bool is_reading =
+        connection.state_ == ControlConnection::State::kReading || connection.client_id_;
+    const int events = (is_reading ? POLLIN : 0) | (connection.capture_point_ ? POLLRDHUP : 0) |
                        (connection.output_.empty() ? 0 : POLLOUT);
     poll_set.Add(connection.socket_, static_cast<PollEvents>(events), connection.events_);
   }
@@ -115,6 +135,8 @@ void ControlServer::HandleRequests(const RequestHandler& handler) {
     if (connection.state_ != ControlConnection::State::kReading) {
       if ((connection.events_ & (POLLHUP | POLLERR)) != 0) {
         connection.state_ = ControlConnection::State::kClosed;
+      } else if (connection.client_id_ && (connection.events_ & POLLIN) != 0) {
+        connection.ReadQueryRecords(query_handler_);
       } else if (connection.capture_point_ && (connection.events_ & POLLRDHUP) != 0) {
         connection.capture_point_.reset();
         connection.AppendCaptureHeader({.is_final = 1});
@@ -126,6 +148,7 @@ void ControlServer::HandleRequests(const RequestHandler& handler) {
     try {
       handler(nlohmann::json::parse(*request), connection);
       if (connection.capture_point_) RefuseExcessCapture(connection);
+      if (connection.client_id_) connection.ReadQueryRecords(query_handler_);
     } catch (const std::exception& error) {
       connection.Respond({{"error", error.what()}});
     }
@@ -139,6 +162,14 @@ void ControlServer::WriteOutput() {
     return connection.state_ == ControlConnection::State::kClosed;
   });
   is_capturing_ = CountCaptures() > 0;
+}
+
+void ControlServer::DeliverQueryRecord(uint32_t client_id, Bytes record) {
+  for (ControlConnection& connection : connections_) {
+    if (connection.client_id_ != client_id || connection.output_.size() >= kMaxCaptureBacklogSize)
+      continue;
+    connection.output_.append(reinterpret_cast<const char*>(record.data()), record.size());
+  }
 }
 
 void ControlServer::CaptureRecord(CapturePoint point, bool is_outgoing,

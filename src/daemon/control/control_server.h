@@ -19,7 +19,8 @@ class ControlConnection {
  public:
   explicit ControlConnection(FileDescriptor socket) : socket_(std::move(socket)) {}
 
-  // Queues the response. The connection closes once it is written, unless it captures.
+  // Queues the response. The connection closes once it is written, unless it captures or
+  // relays.
   void Respond(const nlohmann::json& response);
   // Calls `handler` in this and each later HandleRequests, until it responds or throws.
   void Defer(std::function<void()> handler) {
@@ -27,6 +28,8 @@ class ControlConnection {
     state_ = State::kDeferred;
   }
   void StartCapture(CapturePoint point) { capture_point_ = point; }
+  // After the response, the connection carries query records in both directions.
+  void StartRelay(uint32_t client_id) { client_id_ = client_id; }
   // For a request whose handler talks to the client itself, and then calls Close.
   [[nodiscard]] const FileDescriptor& socket() const { return socket_; }
   // Whether the client has closed its socket, as it does after its timeout.
@@ -39,6 +42,8 @@ class ControlConnection {
 
   // Returns the request once its line is complete.
   std::optional<std::string> ReadRequest();
+  void ReadQueryRecords(const std::function<void(Bytes)>& handler);
+  [[nodiscard]] bool is_streaming() const { return capture_point_ || client_id_; }
   void RunDeferredHandler();
   void WriteOutput();
   void AppendCaptureHeader(CaptureRecordHeader header);
@@ -50,6 +55,7 @@ class ControlConnection {
   std::string input_;
   std::string output_;
   std::optional<CapturePoint> capture_point_;
+  std::optional<uint32_t> client_id_;
   uint64_t missed_record_count_ = 0;
 };
 
@@ -71,6 +77,11 @@ class ControlServer {
   // Writes what the clients' sockets take, and closes finished connections.
   void WriteOutput();
 
+  // HandleRequests passes it each record of a connection that relays queries.
+  void SetQueryHandler(std::function<void(Bytes)> handler) { query_handler_ = std::move(handler); }
+  // Discards the record if no connection has `client_id`, or that one reads too slowly.
+  void DeliverQueryRecord(uint32_t client_id, Bytes record);
+
   [[nodiscard]] bool is_capturing() const { return is_capturing_; }
   // Queues one record for each client that captures at `point`.
   void CaptureRecord(CapturePoint point, bool is_outgoing, std::span<const iovec> pieces);
@@ -84,6 +95,7 @@ class ControlServer {
   PollEvents listener_events_ = 0;
   std::list<ControlConnection> connections_;
   bool is_capturing_ = false;
+  std::function<void(Bytes)> query_handler_;
 };
 
 }  // namespace suvi

@@ -58,6 +58,12 @@ pid_t FindLockOwner(const std::filesystem::path& path, off_t offset, off_t size)
   return lock.l_pid;
 }
 
+pid_t FindSwitchPid(const std::filesystem::path& path) {
+  const pid_t owner = FindLockOwner(path, kOwnerLockOffset);
+  // A successor may move from its byte to the owner's at any time.
+  return owner != 0 ? owner : FindLockOwner(path, kOwnerLockOffset, 2);
+}
+
 FileDescriptor SignalLockOwner(const std::filesystem::path& path, off_t offset, int signal_number) {
   const pid_t pid = FindLockOwner(path, offset);
   if (pid == 0) return {};

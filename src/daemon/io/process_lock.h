@@ -7,9 +7,20 @@
 #include <filesystem>
 #include <string>
 
+#include "base/counter.h"
 #include "base/file_descriptor.h"
 
 namespace suvi {
+
+enum class SwitchState : uint8_t { kRunning, kPaused, kDead };
+template <>
+inline constexpr auto kEnumNames<SwitchState> = std::to_array<std::string_view>({"running",
+                                                                                 "paused", "dead"});
+
+struct ProcessStatus {
+  SwitchState state = SwitchState::kDead;
+  pid_t pid = 0;  // 0 if dead.
+};
 
 // Fields of proc_pid_stat(5); zero if there is no such process.
 struct ProcessStat {
@@ -26,6 +37,8 @@ void WaitForExit(const FileDescriptor& pidfd);
 
 // Returns the pid of a process that has locked any of these bytes of `path`, or 0.
 pid_t FindLockOwner(const std::filesystem::path& path, off_t offset, off_t size = 1);
+// Returns the pid of the switch whose lock file is `path`, or 0 if it is dead.
+pid_t FindSwitchPid(const std::filesystem::path& path);
 // Returns a pidfd of the process that got `signal_number`, which is not open if there is none.
 FileDescriptor SignalLockOwner(const std::filesystem::path& path, off_t offset, int signal_number);
 

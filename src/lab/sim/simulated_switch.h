@@ -52,6 +52,7 @@ class SimulatedSwitch : private SwitchOutput {
   [[nodiscard]] Duration clock_offset() const { return clock_offset_; }
   // The process must not be dead.
   [[nodiscard]] const EmulatedSwitch& core() const { return *core_; }
+  [[nodiscard]] QueryRelay& queries() { return core_->queries(); }
 
   // For both, the process must be dead.
   void Start(TimePoint now);

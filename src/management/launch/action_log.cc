@@ -10,6 +10,7 @@
 #include "base/errors.h"
 #include "base/file_descriptor.h"
 #include "core/config/values.h"
+#include "daemon/daemon_interface.h"
 
 namespace suvi {
 namespace {
@@ -17,7 +18,6 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
-constexpr const char* kFileName = "actions.jsonl";
 // No switch's file has this extension.
 constexpr const char* kRingFileName = "actions.ring";
 
@@ -77,7 +77,7 @@ void CreateActionLog(const fs::path& directory) {
 
 void AppendToActionFile(const fs::path& directory, const Json& entry) {
   const std::string line = entry.dump() + '\n';
-  const fs::path path = directory / kFileName;
+  const fs::path path = directory / kActionLogFileName;
   // One write with O_APPEND, so that concurrent writers do not interleave.
   const FileDescriptor file(CheckSystemCall(
       open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600), path.c_str()));
@@ -119,7 +119,7 @@ Json FormatChange(const ControlChange& change) {
 }
 
 ActionLogReader::ActionLogReader(const fs::path& directory)
-    : path_(directory / kFileName), ring_(OpenRing(directory)) {}
+    : path_(directory / kActionLogFileName), ring_(OpenRing(directory)) {}
 
 std::vector<Json> ActionLogReader::ReadEntries() {
   std::vector<std::string> lines;

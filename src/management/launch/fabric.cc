@@ -211,8 +211,24 @@ bool Fabric::IsOutdated() const {
   return !manifest_id.empty() && manifest_id != manifest_id_;
 }
 
+std::vector<SwitchId> Fabric::ListVisibleSwitches() const {
+  std::vector<SwitchId> ids = local_switches_;
+  for (const auto& [id, report] : reports_) ids.push_back(id);
+  std::ranges::sort(ids);
+  return ids;
+}
+
+void Fabric::SetReport(SwitchId id, std::optional<SwitchReport> report) {
+  reports_.erase(id);
+  if (report) reports_.emplace(id, std::move(*report));
+}
+
+MachineTime Fabric::GetMachineTime(SwitchId id) const {
+  return IsLocal(id) ? MachineTime{GetMonotonicTime(), GetUnixTime()} : reports_.at(id).time;
+}
+
 SharedState Fabric::GetSharedState(SwitchId id) const {
-  return SharedState(state_maps_[id].value().bytes());
+  return SharedState((IsLocal(id) ? *state_maps_[id] : reports_.at(id).state).bytes());
 }
 
 std::optional<SwitchId> Fabric::FindNeighbor(SwitchId id, size_t port) const {
@@ -247,7 +263,7 @@ SwitchCounters Fabric::ReadCounters(SwitchId id) const {
   SwitchCounters counters = live_counters;
   // Read after the counters that release packets, so that in_custody is never negative.
   counters.accepted = live_counters.accepted;
-  if (!GetProcess(id).IsAlive()) ClearGauges(counters);
+  if (!IsAlive(id)) ClearGauges(counters);
   return counters;
 }
 
@@ -255,15 +271,24 @@ SwitchProcess Fabric::GetProcess(SwitchId id) const {
   return {directory_, topology_.switches[id].name};
 }
 
+ProcessStatus Fabric::GetProcessStatus(SwitchId id) const {
+  return reports_.contains(id) ? reports_.at(id).process : GetProcess(id).GetStatus();
+}
+
+bool Fabric::IsAlive(SwitchId id) const {
+  return reports_.contains(id) ? reports_.at(id).process.state != SwitchState::kDead
+                               : GetProcess(id).IsAlive();
+}
+
 std::optional<std::string> Fabric::FindVersion(SwitchId id) const {
   const uint64_t version_number = GetSharedState(id).counters().version_number.Get();
-  if (version_number == 0 || !GetProcess(id).IsAlive()) return std::nullopt;
+  if (version_number == 0 || !IsAlive(id)) return std::nullopt;
   return FormatVersion(version_number);
 }
 
-std::vector<HostIndex> Fabric::ListLocalHosts() const {
+std::vector<HostIndex> Fabric::ListHosts(std::span<const SwitchId> ids) const {
   std::vector<HostIndex> hosts;
-  for (const SwitchId id : local_switches_) {
+  for (const SwitchId id : ids) {
     for (size_t port = 0; port < topology_.switches[id].host_ports.size(); ++port) {
       hosts.push_back(topology_.addresses.GetHostIndex({id, static_cast<HostPortIndex>(port)}));
     }
@@ -275,7 +300,7 @@ std::vector<HostIndex> Fabric::ListLocalHosts() const {
 bool Fabric::IsHostConnected(HostIndex host) const {
   const HostLocation location = GetHostLocation(topology_, host);
   return GetSharedState(location.rack).counters().is_host_connected[location.port].Get() &&
-         GetProcess(location.rack).IsAlive();
+         IsAlive(location.rack);
 }
 
 fs::path Fabric::GetHostSocketPath(HostIndex host) const {

@@ -3,11 +3,13 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <vector>
 
 #include "base/memory_map.h"
+#include "daemon/control/query_messages.h"
 #include "emulation/control_change.h"
 #include "emulation/shared_state.h"
 #include "management/launch/fabric_directory.h"
@@ -38,7 +40,8 @@ struct LinkEndSnapshot {
 void ClearGauges(SwitchCounters& counters);
 
 // A handle: it holds no descriptor, and destroying it stops nothing. Any number of processes and
-// threads may use one fabric at once. A SwitchId or HostIndex parameter must be local.
+// threads may use one fabric at once. A SwitchId or HostIndex parameter must be local, or, for
+// a method that only reads, *visible*: local or with a report; see inspect/inspector.h.
 class Fabric {
  public:
   // Throws OperationError if no fabric is up in `run_directory`.
@@ -89,7 +92,15 @@ class Fabric {
     const std::optional<SwitchId> id = labels_.FindSwitch(label);
     return id && IsLocal(*id) ? id : std::nullopt;
   }
-  // Valid as long as this object, whatever happens to the process.
+  [[nodiscard]] bool IsVisible(SwitchId id) const { return IsLocal(id) || reports_.contains(id); }
+  // In increasing order.
+  [[nodiscard]] std::vector<SwitchId> ListVisibleSwitches() const;
+  // Only for a remote switch.
+  void SetReport(SwitchId id, std::optional<SwitchReport> report);
+  [[nodiscard]] const std::map<SwitchId, SwitchReport>& reports() const { return reports_; }
+  // The clocks of the switch's machine: now, or when its report was made.
+  [[nodiscard]] MachineTime GetMachineTime(SwitchId id) const;
+  // Valid as long as this object and any report, whatever happens to the process.
   [[nodiscard]] SharedState GetSharedState(SwitchId id) const;
   // The port at which `id` now has its link to `neighbor`; nothing before `suvi apply` has added
   // it.
@@ -104,14 +115,15 @@ class Fabric {
   [[nodiscard]] std::vector<LinkEndSnapshot> ReadLinkEnds(SwitchId id) const;
   // A snapshot of the counters. A dead switch's gauges are zero, but its packets stay in custody.
   [[nodiscard]] SwitchCounters ReadCounters(SwitchId id) const;
+  // Only for a local switch.
   [[nodiscard]] SwitchProcess GetProcess(SwitchId id) const;
-  [[nodiscard]] ProcessStatus GetProcessStatus(SwitchId id) const {
-    return GetProcess(id).GetStatus();
-  }
+  [[nodiscard]] ProcessStatus GetProcessStatus(SwitchId id) const;
+  [[nodiscard]] bool IsAlive(SwitchId id) const;
   // Returns the release that the switch's process runs; nothing if it is dead.
   [[nodiscard]] std::optional<std::string> FindVersion(SwitchId id) const;
   // In increasing order.
-  [[nodiscard]] std::vector<HostIndex> ListLocalHosts() const;
+  [[nodiscard]] std::vector<HostIndex> ListHosts(std::span<const SwitchId> ids) const;
+  [[nodiscard]] std::vector<HostIndex> ListLocalHosts() const { return ListHosts(local_switches_); }
   [[nodiscard]] bool IsHostConnected(HostIndex host) const;
   // At most 107 bytes long, and the same across restarts.
   [[nodiscard]] std::filesystem::path GetHostSocketPath(HostIndex host) const;
@@ -139,6 +151,8 @@ class Fabric {
   void LogChange(ControlChange change) const;
   // Returns what any process has logged since the fabric started, about switches that it still has.
   [[nodiscard]] std::vector<LoggedAction> ReadActionLog() const;
+  // The same for the lines of another machine's log. It skips those that are malformed.
+  [[nodiscard]] std::vector<LoggedAction> ParseActions(std::span<const std::string> lines) const;
 
   // Returns the switch's response to a request of daemon/daemon_interface.h. Throws at once if the
   // switch is remote, dead or paused. `request` must be idempotent: if a handover interrupts it,
@@ -186,6 +200,7 @@ class Fabric {
   std::vector<std::optional<MemoryMap>> state_maps_;
   std::vector<std::vector<int>> cpus_;
   std::string manifest_id_;
+  std::map<SwitchId, SwitchReport> reports_;
 };
 
 }  // namespace suvi

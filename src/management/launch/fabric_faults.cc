@@ -55,6 +55,21 @@ ControlChange BeginAndApply(const std::filesystem::path& directory, ControlChang
   return change;
 }
 
+// By names and not labels, because a new rack takes the label of a removed one.
+void AppendAction(const NameIndex& names, const nlohmann::json& entry,
+                  std::vector<LoggedAction>& actions) {
+  if (!entry.contains("target")) return;
+  const std::optional<SwitchId> target = names.FindSwitch(entry.at("target").get<std::string>());
+  const std::optional<SwitchId> peer =
+      entry.contains("peer") ? names.FindSwitch(entry.at("peer").get<std::string>()) : std::nullopt;
+  if (!target || peer.has_value() != entry.contains("peer")) return;
+  actions.push_back({.time = TimePoint(Duration(entry.at("time_ns").get<int64_t>())),
+                     .action = entry.at("action"),
+                     .target = *target,
+                     .peer = peer,
+                     .value = entry.at("value")});
+}
+
 }  // namespace
 
 std::optional<TimePoint> Fabric::ApplyFault(const Fault& fault) const {
@@ -249,21 +264,23 @@ void Fabric::LogActionOrWarn(const LoggedAction& action) const {
 }
 
 std::vector<LoggedAction> Fabric::ReadActionLog() const {
-  // Not labels, because a new rack takes that of a removed one.
   const NameIndex names(topology_);
   std::vector<LoggedAction> actions;
-  for (const nlohmann::json& entry : ActionLogReader(directory_).ReadEntries()) {
-    if (!entry.contains("target")) continue;
-    const std::optional<SwitchId> target = names.FindSwitch(entry.at("target").get<std::string>());
-    const std::optional<SwitchId> peer = entry.contains("peer")
-                                             ? names.FindSwitch(entry.at("peer").get<std::string>())
-                                             : std::nullopt;
-    if (!target || peer.has_value() != entry.contains("peer")) continue;
-    actions.push_back({.time = TimePoint(Duration(entry.at("time_ns").get<int64_t>())),
-                       .action = entry.at("action"),
-                       .target = *target,
-                       .peer = peer,
-                       .value = entry.at("value")});
+  for (const nlohmann::json& entry : ActionLogReader(directory_).ReadEntries())
+    AppendAction(names, entry, actions);
+  return actions;
+}
+
+std::vector<LoggedAction> Fabric::ParseActions(std::span<const std::string> lines) const {
+  if (lines.empty()) return {};
+  const NameIndex names(topology_);
+  std::vector<LoggedAction> actions;
+  for (const std::string& line : lines) {
+    try {
+      AppendAction(names, nlohmann::json::parse(line), actions);
+    } catch (const nlohmann::json::exception&) {
+      continue;
+    }
   }
   return actions;
 }

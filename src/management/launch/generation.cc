@@ -102,4 +102,14 @@ std::vector<RemoteRevision> ListRemoteRevisions(const Fabric& fabric, SwitchId i
   return revisions;
 }
 
+std::vector<RemoteRevision> ListReportedRevisions(const Fabric& fabric) {
+  std::vector<RemoteRevision> revisions;
+  std::set<Ipv4Address> machines;
+  for (const auto& [id, report] : fabric.reports()) {
+    if (machines.insert(fabric.topology().switches[id].endpoint.address).second)
+      revisions.push_back({id, fabric.GetSharedState(id).counters().topology_revision.Get()});
+  }
+  return revisions;
+}
+
 }  // namespace suvi

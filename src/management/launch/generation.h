@@ -28,5 +28,7 @@ std::string DescribeFence(const Fabric& fabric, SwitchId id);
 
 // Returns one switch of each other machine that the local switch `id` reaches.
 std::vector<RemoteRevision> ListRemoteRevisions(const Fabric& fabric, SwitchId id);
+// The same from the fabric's reports.
+std::vector<RemoteRevision> ListReportedRevisions(const Fabric& fabric);
 
 }  // namespace suvi

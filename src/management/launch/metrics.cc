@@ -246,7 +246,7 @@ Json CollectStats(const Fabric& fabric) {
   Json switches = Json::array();
   Json links = Json::array();
   Json hosts = Json::array();
-  for (const SwitchId id : fabric.local_switches()) {
+  for (const SwitchId id : fabric.ListVisibleSwitches()) {
     const TopologySwitch& node = topology.switches[id];
     const SwitchCounters counters = fabric.ReadCounters(id);
     VisitSummedMetrics(counters, [&](const char* name, MetricKind, const Json& value, const char*) {

@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "management/launch/fabric.h"
+#include "management/launch/inspect/inspector.h"
 
 namespace suvi {
 
@@ -12,7 +12,7 @@ namespace suvi {
 using HostPair = std::array<HostIndex, 2>;
 
 struct PingRequest {
-  // The source's ToR is local and running.
+  // The source's ToR is visible and running.
   HostPair pair{};
   // Otherwise the destination's ToR answers.
   bool is_host_reply_required = false;
@@ -26,7 +26,8 @@ struct PingResult {
   std::vector<HostPair> failures;
 };
 
-// Returns the local stream ports of running ToRs that have no client.
+// Returns the ports of visible, running ToRs that have no client, and no TAP device on this
+// machine.
 std::vector<HostIndex> ListFreeHosts(const Fabric& fabric);
 
 // Returns those of `racks` that have not told the local ToR `source` since `start_time` that all
@@ -37,7 +38,7 @@ std::vector<RackId> PollUsedRacks(const Fabric& fabric, RackId source,
 
 // Gives up when no reply has arrived for `timeout`. `on_progress` gets the number of replies so
 // far.
-PingResult PingHosts(const Fabric& fabric, std::span<const PingRequest> requests, Duration timeout,
+PingResult PingHosts(Inspector& inspector, std::span<const PingRequest> requests, Duration timeout,
                      const std::function<void(size_t)>& on_progress);
 
 }  // namespace suvi

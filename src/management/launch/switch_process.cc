@@ -12,14 +12,13 @@
 
 #include "base/errors.h"
 #include "daemon/daemon_interface.h"
+#include "daemon/io/file_tail.h"
 #include "management/launch/switch_program.h"
 #include "management/launch/wait_until.h"
 
 namespace suvi {
 namespace {
 
-constexpr const char* kLogExtension = ".log";
-constexpr const char* kKeptDeadExtension = ".killed";
 constexpr const char* kMaintenanceExtension = ".maintenance";
 constexpr const char* kLastProgramExtension = ".last-program";
 
@@ -166,12 +165,7 @@ ProcessStatus SwitchProcess::GetStatus() const {
   return {state == 'T' || state == 't' ? SwitchState::kPaused : SwitchState::kRunning, pid};
 }
 
-std::string SwitchProcess::ReadLastLogLine() const {
-  std::ifstream log(GetPath(kLogExtension));
-  std::string last_line;
-  for (std::string line; std::getline(log, line);) last_line = line;
-  return last_line;
-}
+std::string SwitchProcess::ReadLastLogLine() const { return ReadLastLine(GetPath(kLogExtension)); }
 
 FileDescriptor SwitchProcess::OpenProgram() const {
   const std::string path = "/proc/" + std::to_string(GetPid()) + "/exe";
@@ -261,14 +255,10 @@ void SwitchProcess::WaitForExitingOwner() const {
   suvi::WaitForExitingOwner(GetPath(kLockExtension));
 }
 
-pid_t SwitchProcess::GetPid() const {
-  const pid_t owner = FindLockHolder(kOwnerLockOffset);
-  // A successor may move from its byte to the owner's at any time.
-  return owner != 0 ? owner : FindLockHolder(kOwnerLockOffset, 2);
-}
+pid_t SwitchProcess::GetPid() const { return FindSwitchPid(GetPath(kLockExtension)); }
 
-pid_t SwitchProcess::FindLockHolder(off_t offset, off_t size) const {
-  return FindLockOwner(GetPath(kLockExtension), offset, size);
+pid_t SwitchProcess::FindLockHolder(off_t offset) const {
+  return FindLockOwner(GetPath(kLockExtension), offset);
 }
 
 std::filesystem::path SwitchProcess::GetPath(const char* extension) const {

@@ -17,16 +17,6 @@
 
 namespace suvi {
 
-enum class SwitchState : uint8_t { kRunning, kPaused, kDead };
-template <>
-inline constexpr auto kEnumNames<SwitchState> = std::to_array<std::string_view>({"running",
-                                                                                 "paused", "dead"});
-
-struct ProcessStatus {
-  SwitchState state = SwitchState::kDead;
-  pid_t pid = 0;  // 0 if dead.
-};
-
 struct SpawnOptions {
   // The processors that the switch may use.
   std::vector<int> cpus;
@@ -95,8 +85,8 @@ class SwitchProcess {
   void WaitForExitingOwner() const;
 
  private:
-  // Returns the pid of a process that has locked any of these bytes of the lock file, or 0.
-  [[nodiscard]] pid_t FindLockHolder(off_t offset, off_t size = 1) const;
+  // Returns the pid of a process that has locked this byte of the lock file, or 0.
+  [[nodiscard]] pid_t FindLockHolder(off_t offset) const;
   FileDescriptor SignalLockHolder(off_t offset, int signal_number) const;
   [[nodiscard]] std::filesystem::path GetPath(const char* extension) const;
 

@@ -1,0 +1,29 @@
+# Queries through the fabric
+
+## The problem
+
+Each command saw one machine. With `agg-3-0` dead on machine 4, `health` on machine 3 printed `healthy`, and machine 1 showed 16 of 64 link directions. Health took six commands and a merge by hand. There is no controller, and no channel that runs commands on another machine.
+
+## Decisions
+
+| Question | Choice | Rejected, by reasoning |
+|---|---|---|
+| What does a switch answer? | A snapshot of the shared state, which the command gives to its `Fabric`. Each command's logic stays written once | One answer for each command, which would put the tools' logic into the switch |
+| Who answers? | The switch itself, or else any of its machine, from the run directory | A server on each machine: one more port, handshake and process. The switch alone, which leaves a dead one unexplained |
+| Who routes? | The command, from the topology file and from the down links that each response lists | The map's planner: it avoids drained links, draws paths only to racks, and is what a diagnosis may have to doubt |
+| Which record? | A probe's type with a flag. It is dispatched where a malformed probe was, so no routed record meets a new test | A routed record in the bulk class: it names only racks, and every queue would have to know it |
+| Who repeats? | The command, piece by piece. A hash tells the pieces of two answers apart | State in the switch, which a restart loses |
+| How fast? | A quarter of a link's spare rate, and at least 1/32 of its rate | Spare rate alone, which would blind `top --all` on the overloaded fabric that it is for |
+
+A snapshot copies structures of counters as varints with runs of zeros, so a new counter needs no code. It carries the layout's version and size, and a machine with another one is unknown.
+
+A dead machine is recognized by evidence and not by a timeout: its neighbors' answers show every link into it as down, and three more requests end there.
+
+## Bounds in a switch
+
+| Resource | Bound |
+|---|---|
+| New answers | One in 2 ms, after a burst of 8 |
+| Waiting requests; cached answers | 64; 64 and 512 KiB, for 30 s |
+| A link's queue | 48 KiB, allocated while it is used |
+| The packet path | One flag for each link and batch |

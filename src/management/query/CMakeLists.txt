@@ -1,0 +1,1 @@
+suvi_add_module(query suvi_topology)
