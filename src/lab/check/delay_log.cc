@@ -11,11 +11,19 @@ DelayLog::DelayLog(const Evidence& evidence)
       pauses_(evidence),
       delays_(evidence.fabric.link_delays),
       downtimes_(ListDrains(evidence)) {
+  const Duration starvation_time = kStarvationPeriods * evidence.probe_period();
+  const Duration failover_time = kFailoverPeriods * evidence.probe_period();
   for (const auto& [id, begin, end, has_heartbeats] : evidence.fabric.unplanned_pauses) {
     if (!has_heartbeats) continue;
     for (const uint32_t link : evidence.topology.switches[id].links) {
       delays_.push_back({2 * link, begin, end, end - begin, has_heartbeats});
+      // Its neighbors also avoid it for as long again afterwards.
+      if (end - begin > starvation_time - evidence.probe_period())
+        starvations_.push_back({2 * link, begin, end + (end - begin) + failover_time});
     }
+  }
+  for (const FailoverRecord& record : evidence.fabric.failovers) {
+    if (record.is_hop_starved) starvations_.push_back({record.wire, record.since, record.until});
   }
   for (const auto& [wire, begin, end] : ListUnplannedOutages(evidence, /*includes_late=*/false)) {
     delays_.push_back({wire, begin, end, end - begin});
@@ -38,10 +46,11 @@ DelayLog::OtherPath DelayLog::FindOtherPath(const FailoverRecord& record, Durati
   // The whole periods in the interval are enough, and let the records share the searches.
   const Duration period = evidence_.probe_period();
   const int64_t first_period = (time + period - Duration(1)) / period - kFailoverPeriods;
-  auto entry = connectivities_.find(first_period);
+  const std::pair key(first_period, record.is_hop_starved);
+  auto entry = connectivities_.find(key);
   if (entry == connectivities_.end()) {
     const Interval interval{first_period * period, (first_period + kFailoverPeriods - 1) * period};
-    entry = connectivities_.emplace(first_period, ComputeConnectivity(interval)).first;
+    entry = connectivities_.emplace(key, ComputeConnectivity(interval, record.is_hop_starved)).first;
   }
   const auto& [live_links, timely_links, observed_links] = entry->second;
   const SwitchId sender = GetSender(evidence_.topology, record.wire);
@@ -158,7 +167,7 @@ FabricState DelayLog::GetState(Duration time) const {
   return state;
 }
 
-DelayLog::Connectivity DelayLog::ComputeConnectivity(Interval interval) const {
+DelayLog::Connectivity DelayLog::ComputeConnectivity(Interval interval, bool is_hop_starved) const {
   FabricState state = GetState(interval.end);
   for (const WireInterval& downtime : downtimes_) {
     if (downtime.begin <= interval.end && downtime.end > interval.begin) {
@@ -170,6 +179,15 @@ DelayLog::Connectivity DelayLog::ComputeConnectivity(Interval interval) const {
     if (!delay.has_heartbeats && delay.begin < interval.end && delay.end > interval.begin &&
         delay.round_trip >= kLatePeriods * evidence_.probe_period()) {
       state.CutLink(delay.wire);
+    }
+  }
+  // A starved hop is no worse than another one, or than a link that is left for its losses.
+  if (is_hop_starved) {
+    for (const auto& [wire, begin, end] : starvations_) {
+      if (begin <= interval.end && end > interval.begin) state.CutLink(wire);
+    }
+    for (WireIndex wire = 0; wire < 2 * evidence_.topology.links.size(); ++wire) {
+      if (state.GetLink(wire).loss_fraction > kMaxUsableLossFraction) state.CutLink(wire);
     }
   }
   Separation timely_links(state);

@@ -53,7 +53,7 @@ class DelayLog {
   // Adds to that the pauses behind the hop. `silent_wires` gets those to uncovered switches.
   [[nodiscard]] FabricState GetFailureState(const FailoverRecord& record,
                                             std::vector<WireIndex>& silent_wires) const;
-  [[nodiscard]] Connectivity ComputeConnectivity(Interval interval) const;
+  [[nodiscard]] Connectivity ComputeConnectivity(Interval interval, bool is_hop_starved) const;
   // Returns, by SwitchId, the sum of the links' excess delays within `interval` on a shortest path
   // from `origin`, over the wires that `is_allowed` accepts; kNoTime for a switch without a path.
   [[nodiscard]] std::vector<Duration> SumExcesses(
@@ -66,8 +66,10 @@ class DelayLog {
   std::vector<LinkDelay> delays_;
   // Drains, restarts, and outages of over kFailurePeriods.
   std::vector<WireInterval> downtimes_;
-  // Keyed by the first probe period of the interval.
-  std::map<int64_t, Connectivity> connectivities_;
+  // The links of switches that ran no batch for over kStarvationPeriods.
+  std::vector<WireInterval> starvations_;
+  // Keyed by the first probe period of the interval, and by FailoverRecord::is_hop_starved.
+  std::map<std::pair<int64_t, bool>, Connectivity> connectivities_;
 };
 
 }  // namespace suvi

@@ -23,6 +23,7 @@ inline constexpr int kBinPeriods = 10;
 // The limits of the promises, in probe periods and as shares of a link's rate.
 inline constexpr int kFailoverPeriods = 10;
 inline constexpr int kLatePeriods = 5;
+inline constexpr int kStarvationPeriods = 32;
 inline constexpr int kSettlingPeriods = 50;
 inline constexpr int kWindowPeriods = 100;
 inline constexpr int kWindowBinCount = kWindowPeriods / kBinPeriods;
@@ -177,6 +178,9 @@ struct FailoverRecord {
   bool is_unplanned = false;
   // The live hop lost its paths to unplanned pauses, or to the silence of other machines' switches.
   bool is_behind_pause = false;
+  // Only if is_unplanned: the hop sent heartbeats, but had run no batch for kStarvationPeriods at
+  // `since`.
+  bool is_hop_starved = false;
   // See DeriveRemoteFailovers. Not stored.
   bool is_derived = false;
 };

@@ -42,7 +42,7 @@ SUVI_FIELDS(MachineEvidence, address, mean_late_share, max_late_share, switch_la
             host_lateness, peers, host_late_share, host_stalls)
 SUVI_FIELDS(DrainChange, time, wire, is_drained, is_link_drained)
 SUVI_FIELDS(FailoverRecord, wire, rack, is_hop_dead, since, until, last_send, is_unplanned,
-            is_behind_pause)
+            is_behind_pause, is_hop_starved)
 SUVI_FIELDS(RemoteSends, wire, rack, begin, end)
 SUVI_FIELDS(LinkDelay, wire, begin, end, round_trip, has_heartbeats)
 SUVI_FIELDS(HotWindow, wire, first_bin, fallback_share, traffic)

@@ -40,6 +40,23 @@ Duration FindFailureTime(const FailoverRecord& record, Duration time,
   return time;
 }
 
+// A sender whose own batches were late gives a starved hop a multiple of their longest gap, if that
+// exceeds kStarvationPeriods. Returns when that time ended.
+Duration FindStarvationTime(const Evidence& evidence, const FailoverRecord& record) {
+  constexpr int kGapFactor = 8;
+  // The sender forgets a gap within this many of its length.
+  constexpr int kGapMemoryFactor = 32;
+  const SwitchId sender = GetSender(evidence.topology, record.wire);
+  const Duration stall_begin = record.since - kStarvationPeriods * evidence.probe_period();
+  Duration time = record.since;
+  for (const auto& [id, begin, end, has_heartbeats] : evidence.fabric.unplanned_pauses) {
+    const Duration gap = end - begin;
+    if (id == sender && begin < record.last_send && end + kGapMemoryFactor * gap > record.since)
+      time = std::max(time, stall_begin + (kGapFactor + 2) * gap);
+  }
+  return time;
+}
+
 // Whether a repair that only another machine has logged made the wire valid before the send.
 bool WasRepairedRemotely(const Evidence& evidence, const FailoverRecord& record) {
   if (!evidence.is_merged || record.is_unplanned || record.is_behind_pause) return false;
@@ -107,13 +124,14 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence,
   const PauseLog pauses(evidence);
   std::map<std::pair<Duration, WireIndex>, WireFailover> failovers;
   for (const FailoverRecord& record : records) {
-    const Duration fault_time = record.last_send - record.since > limit
-                                    ? FindLastInvalidation(evidence, record)
-                                    : record.since;
+    Duration fault_time = record.last_send - record.since > limit
+                              ? FindLastInvalidation(evidence, record)
+                              : record.since;
+    if (record.is_hop_starved) fault_time = FindStarvationTime(evidence, record);
     const Duration failure_time = FindFailureTime(
         record, fault_time, pauses.GetPauses(GetSender(evidence.topology, record.wire)), limit);
     if (record.until - failure_time <= limit ||
-        (record.is_unplanned &&
+        (record.is_unplanned && !record.is_hop_starved &&
          pauses.WasNeighborIdle({record.wire, record.since, record.until}))) {
       continue;
     }
@@ -158,7 +176,7 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence,
 // without a result, the silence is all that is known.
 bool HasHopFailed(const Evidence& evidence, const PauseLog& pauses, const FailoverRecord& record) {
   const SwitchId hop = GetReceiver(evidence.topology, record.wire);
-  return !evidence.IsCovered(hop) ||
+  return !evidence.IsCovered(hop) || record.is_hop_starved ||
          record.until - record.since > kFailurePeriods * evidence.probe_period() ||
          pauses.WasNeighborPaused({record.wire, record.since, record.until});
 }
@@ -197,10 +215,11 @@ void CountFaults(const Evidence& evidence, std::span<const WireFailover> failove
 std::string DescribeViolation(const Evidence& evidence, const FailoverRecord& record,
                               Duration time) {
   const char* cause = record.is_hop_dead ? "failed" : "lost its last path there";
+  if (record.is_unplanned) cause = record.is_hop_starved ? "had run no batch for 32 periods" : "fell silent";
   return fmt::format("{} carried data for {} {} after its next hop {} at {:.6f} s",
                      FormatWire(evidence.topology, record.wire),
                      evidence.topology.switches[record.rack].name, FormatPeriods(evidence, time),
-                     record.is_unplanned ? "fell silent" : cause, ToSeconds(record.since));
+                     cause, ToSeconds(record.since));
 }
 
 std::string DescribeFailovers(const Evidence& evidence, size_t invalid_wire_count,

@@ -50,7 +50,7 @@ void PauseMonitor::Finish(FabricEvidence& evidence) {
   CloseRecords(evidence.duration);
   std::erase_if(records_, [&](const FailoverRecord& record) {
     return std::ranges::any_of(evidence.failovers, [&](const FailoverRecord& logged) {
-      return logged.wire == record.wire && logged.since < record.until &&
+      return logged.wire == record.wire && !logged.is_hop_starved && logged.since < record.until &&
              record.since < logged.until;
     });
   });

@@ -1,6 +1,7 @@
 // Finds the data that a switch sent to a neighbor whose datagrams had stopped, although the fault
 // log takes their link for intact. Both times come from the sender's wires, so this also covers a
-// neighbor on a machine that has another clock, or that leaves no result.
+// neighbor on a machine that has another clock, or that leaves no result. A neighbor that sends only
+// heartbeats is *starved*, and counts as silent after kStarvationPeriods.
 #pragma once
 
 #include <map>
@@ -28,21 +29,28 @@ class SilenceMonitor {
   };
   struct Silence {
     Interval interval;
+    bool is_starvation = false;
     uint64_t session_reset_count = 0;  // At its beginning.
     std::optional<uint64_t> polled_packet_count;
     std::map<RackId, Sends> sends;
   };
 
-  [[nodiscard]] Duration GetSilenceBegin(WireIndex wire) const;
+  using Silences = std::map<WireIndex, Silence>;
+
+  [[nodiscard]] Duration GetSilenceBegin(WireIndex wire, bool is_starvation) const;
+  // Until when the neighbor is known to have sent heartbeats for its late batches.
+  [[nodiscard]] Duration GetHeartbeatEnd(WireIndex wire) const;
+  void PollSilence(WireIndex wire, bool is_starvation, Duration end);
   [[nodiscard]] uint64_t CountSessionResets(WireIndex wire) const;
   void PollStoppedNeighbor(const FabricState& state, WireIndex wire, Duration now);
   void ReadSends(WireIndex wire, Silence& silence);
-  void EndSilence(WireIndex wire, bool outlasts_run);
+  void EndSilence(Silences::node_type entry, bool outlasts_run);
 
   const WatchedFabric& fabric_;
   // Indexed by WireIndex: the last poll at which a logged fault could explain a silence.
   std::vector<Duration> faulty_times_;
-  std::map<WireIndex, Silence> silences_;
+  Silences silences_;
+  Silences starvations_;
   std::vector<FailoverRecord> records_;
   // For each wire to another machine's switch that the log has stopped: the first poll since then.
   std::map<WireIndex, Duration> stop_times_;

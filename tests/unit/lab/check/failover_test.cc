@@ -138,17 +138,36 @@ TEST_F(FailoverTest, SendsToASwitchInAnUnplannedPauseAreJudged) {
   }
 }
 
-// Heartbeats keep a transit switch in use for only 32 periods without a batch.
-TEST(KnownIssueTest, SendsToASwitchThatSendsOnlyHeartbeatsAreJudged) {
+// The `starved` switches send only heartbeats for 200 periods, and tor-0-0 sends to the first of
+// them for `send_period_count`. Before that, tor-0-0 itself stalls for `own_stall_period_count`.
+Outcome JudgeSendsToStarvedSwitch(const std::vector<std::string_view>& starved,
+                                  int send_period_count, int own_stall_period_count = 0) {
   ScriptedRun run;
   run.Start();
-  run.Stall("agg-0-0", 1000);
+  run.Stall("tor-0-0", own_stall_period_count);
+  run.Advance(own_stall_period_count + 1);
+  for (const std::string_view name : starved) run.Stall(name, 1000);
   run.Advance(200, [&] {
-    run.GetService("agg-0-0").heartbeat_time.Set(run.now());
-    run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0");
+    for (const std::string_view name : starved) run.GetService(name).heartbeat_time.Set(run.now());
+    if (send_period_count-- > 0) run.Send({"tor-0-0"}, starved[0], "tor-1-0");
   });
-  const Outcome outcome = run.Finish().verdicts[Promise::kFailover].outcome;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kFail), "outcome");
+  return run.Finish().verdicts[Promise::kFailover].outcome;
+}
+
+// Heartbeats keep a transit switch in use for only 32 periods without a batch.
+TEST(StarvedHopTest, SendsToASwitchThatSendsOnlyHeartbeatsAreJudged) {
+  EXPECT_EQ(JudgeSendsToStarvedSwitch({"agg-0-0"}, 200), Outcome::kFail);
+  EXPECT_EQ(JudgeSendsToStarvedSwitch({"agg-0-0"}, 45), Outcome::kFail);
+  EXPECT_EQ(JudgeSendsToStarvedSwitch({"agg-0-0"}, 42), Outcome::kPass);
+}
+
+TEST(StarvedHopTest, StarvedHopMayBeUsedWhileEveryOtherIsStarvedToo) {
+  EXPECT_EQ(JudgeSendsToStarvedSwitch({"agg-0-0", "agg-0-1"}, 200), Outcome::kNotExercised);
+}
+
+TEST(StarvedHopTest, DeadlineGrowsWithTheSendersOwnStall) {
+  EXPECT_EQ(JudgeSendsToStarvedSwitch({"agg-0-0"}, 90, 10), Outcome::kPass);
+  EXPECT_EQ(JudgeSendsToStarvedSwitch({"agg-0-0"}, 150, 10), Outcome::kFail);
 }
 
 TEST_F(FailoverTest, SilenceOfASwitchOnAnotherMachineIsJudgedByTheSendersClock) {

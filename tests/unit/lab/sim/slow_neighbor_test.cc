@@ -154,6 +154,18 @@ bool AvoidsSwitchWithoutACore(std::string_view other_switches, std::string_view 
   return fabric.WaitUntil([&] { return hosts.CountMissingPackets() == 0; }, 30 * kProbePeriod);
 }
 
+TEST(SlowNeighborTest, FailoverFromASwitchWithoutACoreIsJudged) {
+  TestFabric fabric(BuildGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: s}, {name: x}, {name: y}]
+links: ['a:s', 's:b', 'a:x', 'x:y', 'y:b'])"));
+  fabric.WaitUntilConverged();
+  fabric.model().heartbeats_preempt = true;
+  fabric.SetSlow("s", 400ms, 200ms);
+  FlowTable flows;
+  flows.AddFlow(MakeFlow(0, 1, 0.1 * kLinkBps, 800ms));
+  EXPECT_EQ(fabric.Simulate(flows).run.verdicts[Promise::kFailover].outcome, Outcome::kPass);
+}
+
 TEST(SlowNeighborTest, SwitchWithoutACoreIsLeftForAnEquallyShortPath) {
   EXPECT_TRUE(AvoidsSwitchWithoutACore("{name: x}", "'a:x', 'x:b'"));
 }
