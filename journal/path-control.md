@@ -92,9 +92,24 @@ It also counted any two outages within 32 P, which a link that loses 25% has by 
 
 A lossy link cannot be left altogether: the balance promise requires it once the others pass 90%, which they do in the last row.
 
-On *real* processes the first gray case is **not solved**. With the machines as network namespaces, on four cores of a busy machine, the longest delay was 212 to 319 ms, against 115 ms with the spines left paused.
-The links are found to be flapping, but about 100 packets are still resent in each pause, beside a standing backlog. Three guesses each left 173 ms or more: that jitter hides the flapping, that it turns the other rules off,
-and that a standing queue admits the flapping hop. A quiet machine was not tried.
+On *real* processes the first gray case still delayed packets by 137 to 150 ms, against 17 to 21 ms with the spines left paused. Three guesses each changed nothing: that jitter hides the flapping, that it turns the other rules off,
+and that a standing queue admits the flapping hop. The last was right, but its fix left the weight that the queue had already earned. A trace of every record at every switch showed a cycle:
+
+1. The ToRs learned of a plane's lost capacity only when the link went down, after 5 P, because an overdue hop kept its capacity wherever P is under the round trip. The plane's other spine built a queue.
+2. One pod of the permutation was at 95% without the two spines, so that queue stood for seconds. It raised the flapping hop's weight to 0.5, which then fell by 0.01 in each of the 6 periods of a return.
+3. The queue also widened the reorder window to 60 to 100 ms. Each pause took about 30 packets for that pod, they waited for the window, and their channels' backlogs renewed the queue.
+
+The simulation had no such pod. With one (4 seeds of a permutation, machine model), the longest delay from the fourth pause on is 89 ms, against 43 ms. *Real*, 4 cores, the longest delay in ms of two or three runs:
+
+| Change | First three pauses | From the fourth on | Simulated, worst seed |
+|---|---|---|---|
+| None | 144 to 220 | 142 to 151 | 89 |
+| **A flapping link reports the highest load**, so no queue gives it a weight | 125 to 151 | 47 to 53 | 48 |
+| **... and an overdue hop loses its capacity at any P** | 89 to 95 | 28 to 46 | 48 |
+| ... and no time in queues counts as lag (not kept: within the noise) | 73 to 154 | 26 to 60 | 41 |
+| The spines stay paused | 57 | 20 to 21 | 43 |
+
+A returning hop also took a full share until the period ended and the route ranked it: 86 packets in the ten returns of `SwitchThatIsMostlyPausedGetsNoShareBesideAFullOne`. The second pause still costs more than the first, since one outage does not show that a link flaps.
 
 ## A saturated network between machines
 

@@ -209,6 +209,25 @@ links: ["a:b", "a:c", "c:d", "d:b"])"),
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(lossy_packet_count, 500), "lossy_packet_count");
 }
 
+// A standing queue on the other hop must not bring the traffic back before the next pause.
+TEST(UnequalPathsTest, SwitchThatIsMostlyPausedGetsNoShareBesideAFullOne) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 2}, {name: b, hosts: 2}, {name: m0}, {name: m1}]
+links: ["a:m0", "a:m1", "m0:b", "m1:b"])"),
+                      {{0, 2, 0.5}, {1, 3, 0.5}});
+  fabric.RunFor(50 * kProbePeriod);
+  uint64_t packet_count = 0;
+  for (int cycle = 0; cycle < 14; ++cycle) {
+    if (cycle == 4) packet_count = 0;
+    fabric.Inject("pause", "m1");
+    packet_count += fabric.CountPackets("a:m1", 24 * kProbePeriod);
+    fabric.Inject("resume", "m1");
+    packet_count += fabric.CountPackets("a:m1", 6 * kProbePeriod);
+  }
+  // Half of the traffic during the ten returns would be 255 packets.
+  EXPECT_LE(packet_count, 20);
+}
+
 TEST(UnequalPathsTest, AcknowledgmentsDoNotFillASlowUplink) {
   std::vector<SteadyFlow> flows;
   for (HostIndex host = 0; host < 16; ++host) flows.push_back({host, 16 + host, 0.035});
