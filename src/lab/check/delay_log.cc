@@ -50,7 +50,8 @@ DelayLog::OtherPath DelayLog::FindOtherPath(const FailoverRecord& record, Durati
   auto entry = connectivities_.find(key);
   if (entry == connectivities_.end()) {
     const Interval interval{first_period * period, (first_period + kFailoverPeriods - 1) * period};
-    entry = connectivities_.emplace(key, ComputeConnectivity(interval, record.is_hop_starved)).first;
+    entry =
+        connectivities_.emplace(key, ComputeConnectivity(interval, record.is_hop_starved)).first;
   }
   const auto& [live_links, timely_links, observed_links] = entry->second;
   const SwitchId sender = GetSender(evidence_.topology, record.wire);

@@ -215,7 +215,8 @@ void CountFaults(const Evidence& evidence, std::span<const WireFailover> failove
 std::string DescribeViolation(const Evidence& evidence, const FailoverRecord& record,
                               Duration time) {
   const char* cause = record.is_hop_dead ? "failed" : "lost its last path there";
-  if (record.is_unplanned) cause = record.is_hop_starved ? "had run no batch for 32 periods" : "fell silent";
+  if (record.is_unplanned)
+    cause = record.is_hop_starved ? "had run no batch for 32 periods" : "fell silent";
   return fmt::format("{} carried data for {} {} after its next hop {} at {:.6f} s",
                      FormatWire(evidence.topology, record.wire),
                      evidence.topology.switches[record.rack].name, FormatPeriods(evidence, time),

@@ -29,7 +29,8 @@ std::vector<WireInterval> ListUnplannedOutages(const Evidence& evidence, bool in
         {silence.wire, silence.begin, silence.end == kNoTime ? kOpenEnd : silence.end});
   }
   for (const FailoverRecord& record : evidence.fabric.failovers) {
-    if (record.is_unplanned && !record.is_hop_starved) outages.push_back({record.wire, record.since, record.until});
+    if (record.is_unplanned && !record.is_hop_starved)
+      outages.push_back({record.wire, record.since, record.until});
   }
   const PauseLog pauses(evidence);
   std::erase_if(outages,

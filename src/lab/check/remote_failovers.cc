@@ -67,7 +67,8 @@ void VisitSendsBehindPauses(const Evidence& evidence, std::span<const RemoteSend
       }
       const bool is_recorded =
           std::ranges::any_of(evidence.fabric.failovers, [&](const FailoverRecord& other) {
-            return other.wire == entry.wire && !other.is_hop_starved && other.since < until && since < other.until;
+            return other.wire == entry.wire && !other.is_hop_starved && other.since < until &&
+                   since < other.until;
           });
       if (is_recorded) continue;
       visit(FailoverRecord{.wire = entry.wire,

@@ -1,7 +1,7 @@
 // Finds the data that a switch sent to a neighbor whose datagrams had stopped, although the fault
 // log takes their link for intact. Both times come from the sender's wires, so this also covers a
-// neighbor on a machine that has another clock, or that leaves no result. A neighbor that sends only
-// heartbeats is *starved*, and counts as silent after kStarvationPeriods.
+// neighbor on a machine that has another clock, or that leaves no result. A neighbor that sends
+// only heartbeats is *starved*, and counts as silent after kStarvationPeriods.
 #pragma once
 
 #include <map>
