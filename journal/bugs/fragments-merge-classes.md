@@ -5,5 +5,5 @@
 - **Cause:** A fragment counted as part of every flow of its protocol. It took their class, and all of them then took the fragments' class, without a limit.
 - **Fix:** The first fragment's ports name the flow of its datagram. Only a fragment without a known first one conflicts with all flows, and that makes packets wait, and never change their class.
 - **Test:** `ClassTest.FragmentsShareNoClassAndNoWaitWithAnotherFlow`.
-- **The first fix lost datagrams.** It let the fragments of a higher class pass within a lower one's datagram, and Linux discards that after 64, uncounted: 6 of 14,427 in `test_tap_flows_that_change_their_dscp_stay_in_order`. So fragments still conflict with
-  each other. Two fragmented flows between two hosts share a class, and wait a round trip at most once in 16 datagrams; whole packets of other flows stay free. Holding each datagram at the egress until it is complete would separate them, and was not built.
+- **The first fix lost datagrams.** It let the fragments of a higher class pass within a lower one's datagram, and Linux discards that after 64, uncounted: 6 of 14,427 in `test_tap_flows_that_change_their_dscp_stay_in_order`. The second kept all fragments between two hosts in one order, and
+  [the third](../fragments-across-classes.md) holds them at the egress.

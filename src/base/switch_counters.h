@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "base/custody_status.h"
+#include "base/fragment_state.h"
 #include "base/ids.h"
 #include "base/source_permits.h"
 #include "base/topology_revision.h"
@@ -370,6 +371,7 @@ struct SwitchCounters {
   HostWriteSummary last_host_write;
   std::array<ReplyRanges, kMaxHostsPerRack> reply_ranges;
   SourcePermits source_permits;
+  FragmentState fragments;
 };
 
 }  // namespace suvi

@@ -9,14 +9,16 @@ namespace suvi {
 // Keeps flows in order across the channels to one destination host, which are independent. It
 // exists only while that host has channels of several classes.
 //
-// Two packets *conflict* if they are of one flow. A fragment is of the flow that its datagram's
-// first fragment names. If that is unknown, the fragment is an *orphan*, and conflicts with all
-// packets of its host port and protocol.
+// Two packets *conflict* if they are of one flow. An orphan (see FragmentFlowTable) conflicts with
+// all packets of its host port and protocol.
 //
 // Invariant: conflicting packets that are *active*, that is queued in a channel or sent, are in one
 // class. So a packet either takes the class of its predecessors, or waits here until they have left
 // custody. Only each packet's class is stored: a recovery adds the sent packets, and then the
 // others in the order of their acceptance.
+//
+// A fragment never follows, and passes no waiting fragment of its host port and class. So each
+// class keeps the host's order of fragments, on which FragmentGate relies.
 class ClassOrder {
  public:
   // A flow follows its predecessors' class for this many consecutive packets. So one that
@@ -40,10 +42,7 @@ class ClassOrder {
   template <typename Predicate>
   PacketQueue ExtractWaitingPackets(Predicate predicate) {
     PacketQueue packets = waiting_.ExtractIf(predicate);
-    packets.ForEach([&](const Packet& packet) {
-      RemoveWaitingCount(packet);
-      fragment_flows_.erase(&packet);
-    });
+    packets.ForEach([&](const Packet& packet) { RemoveWaitingCount(packet); });
     has_changed_ |= !packets.empty();
     return packets;
   }
@@ -68,32 +67,10 @@ class ClassOrder {
     bool is_awaited = false;
   };
 
-  struct FragmentFlow {
-    // Empty for an orphan.
-    std::optional<uint32_t> flow_hash;
-    bool is_first = false;
-  };
-
-  // A datagram whose first fragment has been seen, and its last not.
-  struct OpenDatagram {
-    uint64_t id = 0;
-    std::optional<uint32_t> flow_hash;
-  };
-
-  // Must see each fragment for the first time in the order of acceptance.
-  FragmentFlow GetFlow(const Packet& packet);
-  FragmentFlow FindFragmentFlow(const Packet& fragment);
-  // Visits the keys of the sets that `packet` belongs to.
-  template <typename Visitor>
-  void ForEachOwnKey(const Packet& packet, Visitor visit);
   Entry* FindEntry(uint64_t key);
   void RemoveWaitingCount(const Packet& packet);
 
   std::unordered_map<uint64_t, Entry> entries_;
-  // Of the active and the waiting fragments.
-  std::unordered_map<const Packet*, FragmentFlow> fragment_flows_;
-  // By a hash of the ID. A collision makes orphans, and nothing worse.
-  std::array<OpenDatagram, 64> open_datagrams_;
   // In the order of their acceptance.
   PacketQueue waiting_;
   bool has_changed_ = false;

@@ -31,10 +31,13 @@ Egress::Egress(SwitchContext& context, RecordRouter& router)
       router_(router),
       log_(*context.custody, context.counters),
       memory_({.max_blocks_per_chunk = 16, .largest_required_pool_block = 1 << 16}),
-      ports_(context.custody->header().identity.host_port_count,
-             Port(Buffer(context.limits.host_mtu, &sender_pool_))),
-      channels_(context.custody->header().identity.rack_count * ports_.size()),
-      active_(channels_.size() * kTrafficClassCount) {}
+      channels_(size_t{context.custody->header().identity.rack_count} *
+                context.custody->header().identity.host_port_count),
+      active_(channels_.size() * kTrafficClassCount) {
+  while (ports_.size() < context.custody->header().identity.host_port_count) {
+    ports_.emplace_back(Buffer(context.limits.host_mtu, &sender_pool_));
+  }
+}
 
 void Egress::PrefetchChannel(EgressChannelKey key) {
   if (key.port >= ports_.size()) return;
@@ -126,9 +129,9 @@ void Egress::RetireOwner(EgressChannelKey key) {
     }
   });
   Port& port = ports_[key.port];
-  while (has_queued_packets && port.waiting_classes != 0) {
-    port.first_packets.PushBack(port.PopScheduledPacket(context_.classes.minimum_shares));
-  }
+  if (!has_queued_packets) return;
+  while (Packet* packet = PopScheduledPacket(key.port)) port.first_packets.PushBack(packet);
+  if (port.gate != nullptr) port.gate->RemoveRack(key.source_rack, port.first_packets);
 }
 
 // Returns false, and changes nothing, if the log has no space for the window of `owner`.
@@ -317,21 +320,35 @@ void Egress::ReleasePackets() {
   });
 }
 
-Packet* Egress::Port::PopScheduledPacket(const MinimumShares& shares) {
-  const TrafficClass traffic_class = scheduler.Select(waiting_classes);
-  SenderQueue& queue = buffers[traffic_class].queue;
-  Packet* packet = queue.Pop();
-  scheduler.Charge(traffic_class, packet->ip_size, waiting_classes, shares);
-  if (queue.empty()) waiting_classes &= ~GetClassBit(traffic_class);
-  return packet;
+Packet* Egress::PopScheduledPacket(HostPortIndex port) {
+  Port& state = ports_[port];
+  while (true) {
+    const ClassSet gate_classes = state.GetGateClasses();
+    const ClassSet classes = state.waiting_classes | gate_classes;
+    if (classes == 0) return nullptr;
+    const TrafficClass traffic_class = state.scheduler.Select(classes);
+    Packet* packet = nullptr;
+    if ((gate_classes & GetClassBit(traffic_class)) != 0) {
+      packet = state.gate->PopPacket(traffic_class);
+    } else {
+      SenderQueue& queue = state.buffers[traffic_class].queue;
+      packet = queue.Pop();
+      if (queue.empty()) state.waiting_classes &= ~GetClassBit(traffic_class);
+      if (packet->is_fragment && state.gate == nullptr) {
+        state.gate = std::make_unique<FragmentGate>(context_, port);
+      }
+      if (state.gate != nullptr && !state.gate->TryPass(packet)) continue;
+    }
+    state.scheduler.Charge(traffic_class, packet->ip_size, classes,
+                           context_.classes.minimum_shares);
+    return packet;
+  }
 }
 
 Packet* Egress::PopPacket(HostPortIndex port) {
-  while (HasPackets(port)) {
-    Port& state = ports_[port];
-    Packet* packet = state.first_packets.empty()
-                         ? state.PopScheduledPacket(context_.classes.minimum_shares)
-                         : state.first_packets.PopFront();
+  PacketQueue& first_packets = ports_[port].first_packets;
+  while (Packet* packet =
+             first_packets.empty() ? PopScheduledPacket(port) : first_packets.PopFront()) {
     PrefetchLine(packet->buffer);
     if (!DiscardIfAbandoned(port, packet)) return packet;
   }
@@ -459,7 +476,32 @@ void Egress::SendAck(RackId destination, const Ack& ack) {
   router_.SendControl(context_.pool.CopyRecord(Bytes(record).first(size)));
 }
 
+void Egress::AdvanceGate(HostPortIndex port) {
+  const auto is_rack_alive = [&](RackId rack, TimePoint time) {
+    bool is_alive = rack == context_.config.id || (rack < context_.config.addresses.rack_count() &&
+                                                   IsRouteUsable(router_.GetRouteStatus(rack)));
+    channels_.ForEachClass(rack * ports_.size() + port, [&](const Channel& channel) {
+      is_alive |= channel.active != nullptr && channel.active->arrival_time > time;
+    });
+    return is_alive;
+  };
+  const auto has_queued_fragment = [&](RackId rack, HostIndex sender, TrafficClass traffic_class) {
+    bool is_queued = false;
+    for (const Buffer& buffer : ports_[port].buffers) {
+      buffer.queue.ForEach([&](const Packet& packet) {
+        is_queued |= packet.is_fragment && packet.source_rack == rack && packet.sender == sender &&
+                     packet.traffic_class == traffic_class;
+      });
+    }
+    return is_queued;
+  };
+  ports_[port].gate->EndPeriod({is_rack_alive, has_queued_fragment});
+}
+
 void Egress::EndPeriod() {
+  for (size_t port = 0; port < ports_.size(); ++port) {
+    if (ports_[port].gate != nullptr && !ports_[port].is_blocked) AdvanceGate(port);
+  }
   if (former_addresses_ && CountPackets() == 0) former_addresses_.reset();
   log_.Reserve(CountPackets() + spare_log_count_);
   active_.ForEach([&](ActiveChannel& active) {

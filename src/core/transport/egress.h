@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/custody/delivery_log.h"
+#include "core/transport/fragment_gate.h"
 #include "core/transport/record_router.h"
 #include "core/transport/resequencer.h"
 #include "core/transport/sender_queue.h"
@@ -59,7 +60,9 @@ class Egress {
   }
   void SetHostBlocked(HostPortIndex port, bool is_blocked) { ports_[port].is_blocked = is_blocked; }
   [[nodiscard]] bool HasPackets(HostPortIndex port) const {
-    return ports_[port].waiting_classes != 0 || !ports_[port].first_packets.empty();
+    const Port& state = ports_[port];
+    return state.waiting_classes != 0 || !state.first_packets.empty() ||
+           state.GetGateClasses() != 0;
   }
   [[nodiscard]] size_t GetPacketCount(HostPortIndex port) const {
     return ports_[port].packet_count;
@@ -80,6 +83,7 @@ class Egress {
   template <typename Visitor>
   void ForEachQueuedPacket(HostPortIndex port, Visitor visit) const {
     ports_[port].first_packets.ForEach(visit);
+    if (ports_[port].gate != nullptr) ports_[port].gate->ForEachHeldPacket(visit);
     for (const Buffer& buffer : ports_[port].buffers) buffer.queue.ForEach(visit);
   }
 
@@ -146,8 +150,9 @@ class Egress {
   struct Port {
     explicit Port(const Buffer& empty) : buffers{empty, empty, empty, empty} {}
 
-    // waiting_classes must not be empty.
-    Packet* PopScheduledPacket(const MinimumShares& shares);
+    [[nodiscard]] ClassSet GetGateClasses() const {
+      return gate != nullptr ? gate->GetReadyClasses() : 0;
+    }
 
     bool is_connected = false;
     bool is_blocked = false;
@@ -157,6 +162,8 @@ class Egress {
     uint32_t write_count = 0;
     // The sum over `buffers`.
     uint32_t packet_count = 0;
+    // Exists from the first fragment on.
+    std::unique_ptr<FragmentGate> gate;
     ClassScheduler scheduler;
     // Were queued at a takeover, and precede the queues.
     PacketQueue first_packets;
@@ -189,6 +196,9 @@ class Egress {
   void HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage);
   void Enqueue(ActiveChannel& active, Packet* packet);
   void PushPacket(EgressChannelKey key, const Channel& channel, Packet* packet);
+  // Returns null if no packet may leave the queues.
+  Packet* PopScheduledPacket(HostPortIndex port);
+  void AdvanceGate(HostPortIndex port);
   void UpdateBacklog(ActiveChannel& active, bool is_backlog);
   void DiscardHeld(EgressChannelKey key, PacketQueue packets);
   void RecordChange(ActiveChannel& active, size_t packet_count = 1);

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "core/transport/fragment_flow_table.h"
+
 namespace suvi {
 namespace {
 
@@ -47,6 +49,8 @@ void Ingress::AcceptPacket(HostPortIndex source_port, Ipv4Packet ip_packet, uint
   Packet* packet = context_.pool.AttachSlot(context_.custody->AllocatePacketSlot(size), size);
   std::memcpy(packet->ip_packet(), ip_packet.bytes().data(), size);
   DecrementTtl(packet->ip_packet());
+  FragmentFlowTable fragment_flows(context_.counters.fragments);
+  if (ip_packet.is_fragment()) flow_hash = fragment_flows.AddFragment(ip_packet);
   packet->flow_hash = flow_hash;
   packet->is_fragment = ip_packet.is_fragment();
   packet->packet_count = packet_count;
@@ -55,6 +59,7 @@ void Ingress::AcceptPacket(HostPortIndex source_port, Ipv4Packet ip_packet, uint
   packet->traffic_class = traffic_class;
   packet->sender = context_.config.addresses.GetHostIndex({context_.config.id, source_port});
   CommitAcceptance(*context_.custody, *packet);
+  if (packet->is_fragment) fragment_flows.FinishFragment(ip_packet);
   ledger_.ChargePort(*packet);
   accepted_.PushBack(packet);
   PrefetchChannel({destination, traffic_class});

@@ -35,6 +35,8 @@ class FrameBuffer {
 
   [[nodiscard]] bool HasFrame() const { return cursor_.HasFrame(); }
   [[nodiscard]] size_t size() const { return cursor_.rest.size(); }
+  // HasFrame must be true.
+  [[nodiscard]] Bytes PeekFrame() const { return FrameCursor(cursor_).TakeFrame(); }
   // HasFrame must be true. The core must take the frame before the next call.
   Bytes TakeFrame();
 

@@ -342,18 +342,44 @@ std::optional<Bytes> StreamHostPort::ReadFrame(ClassSet readable_classes) {
       waiting_classes |= GetClassBit(input.traffic_class);
     }
     if (waiting_classes == 0) return std::nullopt;
-    Input& input = *inputs[scheduler_.Select(waiting_classes)];
-    ActivateInput(input);
-    if (!input.buffer.HasFrame()) {
-      ReadInput(input);
+    Input& selected = *inputs[scheduler_.Select(waiting_classes)];
+    ActivateInput(selected);
+    if (!selected.buffer.HasFrame()) {
+      ReadInput(selected);
       continue;
     }
+    Input& input = inputs_.size() == 1 ? selected : KeepFragmentOrder(selected, readable_classes);
     const Bytes frame = input.buffer.TakeFrame();
     input.frame_class = classes_.ClassifyFrame(frame);
     input.marked_size -= std::min(input.marked_size, kLengthPrefixSize + frame.size());
-    scheduler_.Charge(input.traffic_class, frame.size(), waiting_classes, classes_.minimum_shares);
+    scheduler_.Charge(selected.traffic_class, frame.size(), waiting_classes,
+                      classes_.minimum_shares);
     return frame;
   }
+}
+
+// The fabric keeps the order of one class's fragments. So a datagram does not begin while another
+// connection has the rest of one in the same class.
+StreamHostPort::Input& StreamHostPort::KeepFragmentOrder(Input& input, ClassSet readable_classes) {
+  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(input.buffer.PeekFrame());
+  if (!packet || !packet->is_fragment() || packet->is_later_fragment()) return input;
+  const TrafficClass traffic_class = classes_.Classify(*packet);
+  if ((readable_classes & GetClassBit(traffic_class)) == 0) return input;
+  for (Input& other : inputs_) {
+    if (&other == &input) continue;
+    if (!other.buffer.HasFrame() && other.frame_class == traffic_class && other.is_open()) {
+      ActivateInput(other);
+      ReadInput(other);
+    }
+    const auto next =
+        other.buffer.HasFrame() ? ParseIpv4Frame(other.buffer.PeekFrame()) : std::nullopt;
+    if (next && next->is_later_fragment() && classes_.Classify(*next) == traffic_class) {
+      ActivateInput(other);
+      return other;
+    }
+  }
+  ActivateInput(input);
+  return input;
 }
 
 void StreamHostPort::PeekFrames(TimePoint now, const std::function<void(Bytes)>& visit) {

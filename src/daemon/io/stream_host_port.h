@@ -100,6 +100,8 @@ class StreamHostPort final : public HostPortIo {
   void AddConnection(Input& input, FileDescriptor socket, uint64_t inherited_id);
   void AcceptConnections(TimePoint now);
   void AcceptMainConnection(FileDescriptor socket);
+  // Returns the input whose frame must precede that of `input`, or else `input`. Activates it.
+  Input& KeepFragmentOrder(Input& input, ClassSet readable_classes);
   void ReadInput(Input& input);
   void CloseFinishedConnections(Input& input);
   // For a connection that takes no more output. Only the newest can have uncounted packets.

@@ -170,7 +170,7 @@ void TapInputQueue::AppendFragments(const HeldFragments::Fragments& fragments) {
     Flow& flow = GetFlow(key, traffic_class);
     flow.destination = get_destination_(key);
     AppendEntry(flow, slot, traffic_class);
-    fragments_.emplace(std::pair(flow.destination, last_position_), &flow);
+    fragments_.emplace(std::tuple(flow.destination, traffic_class, last_position_), &flow);
     ++flow.fragment_count;
   }
 }
@@ -332,8 +332,9 @@ TapInputQueue::Flow& TapInputQueue::FindEarlierFlowWithPorts(Flow& portless) {
 // and protocol. So it neither passes those flows' frames, nor do they pass it.
 TapInputQueue::Flow& TapInputQueue::FindPredecessor(Flow& flow) {
   const uint64_t position = flow.entries.front().position;
-  if (flow.fragment_count > 0 && fragments_.contains({flow.destination, position})) {
-    Flow& oldest = *fragments_.lower_bound({flow.destination, 0})->second;
+  const TrafficClass traffic_class = flow.entries.front().traffic_class;
+  if (flow.fragment_count > 0 && fragments_.contains({flow.destination, traffic_class, position})) {
+    Flow& oldest = *fragments_.lower_bound({flow.destination, traffic_class, 0})->second;
     if (&oldest != &flow) return oldest;
   }
   if (!HasPorts(flow.key.protocol)) return flow;
@@ -388,7 +389,8 @@ void TapInputQueue::RemoveFirstEntry(Flow& flow, bool is_taken) {
   backlogs_[entry->queue_index] -= charge;
   flow.entries.pop_front();
   if (flow.fragment_count > 0) {
-    flow.fragment_count -= fragments_.erase({flow.destination, uint64_t{entry.position}});
+    flow.fragment_count -=
+        fragments_.erase({flow.destination, entry.traffic_class, uint64_t{entry.position}});
   }
   store_.Remove(*entry.slot, is_taken);
   if (!flow.entries.empty() && flow.entries.front().traffic_class != flow.traffic_class) {

@@ -37,9 +37,9 @@ struct RunPolicy {
 // have exact keys, and only TCP loses a frame for delay alone. See journal/host-queues.md.
 //
 // Only the frames of the device's kUnpausedQueue are dropped for lack of space or time. The caller
-// bounds the others by not reading their queues. The fragments for a destination leave in the order
-// in which they were queued, so that the scheduler does not spread a datagram; see OpenDatagrams
-// and HeldFragments.
+// bounds the others by not reading their queues. The fragments for a destination and class leave in
+// the order in which they were queued, so that the scheduler does not spread a datagram; see
+// OpenDatagrams and HeldFragments. Between classes, the egress ToR's FragmentGate prevents that.
 class TapInputQueue {
  public:
   struct Limits {
@@ -226,8 +226,8 @@ class TapInputQueue {
   // Only of the device queues that can be paused. They count toward no backlog.
   HeldFragments held_fragments_;
   uint64_t last_position_ = 0;
-  // The flows of the queued fragments, by their destination and position.
-  std::pmr::map<std::pair<size_t, uint64_t>, Flow*> fragments_{&memory_};
+  // The flows of the queued fragments, by their destination, class and position.
+  std::pmr::map<std::tuple<size_t, TrafficClass, uint64_t>, Flow*> fragments_{&memory_};
   // The flows that FindEarlierFlowWithPorts has yet to examine for the frame with that position.
   std::vector<FlowKey> keys_with_ports_;
   uint64_t portless_position_ = 0;

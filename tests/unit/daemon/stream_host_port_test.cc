@@ -9,6 +9,7 @@
 
 #include "base/random.h"
 #include "daemon/socket_test_support.h"
+#include "offload_test_support.h"
 
 namespace suvi {
 namespace {
@@ -90,6 +91,31 @@ TEST_F(StreamHostPortTest, ConnectionPausesWithTheClassOfItsLastFrame) {
   EXPECT_EQ(WriteFrame("reply"), 1);
   EXPECT_EQ(ReceiveWaitingText(client), EncodeFrame("reply"));
   EXPECT_EQ(ReceiveWaitingText(bulk_client), "");
+}
+
+TEST_F(StreamHostPortTest, DatagramsOfOneClassOnTwoConnectionsDoNotInterleave) {
+  const FileDescriptor client = ConnectClient(path);
+  const FileDescriptor bulk_client = ConnectClient(path, kBulkClass);
+  const auto send_datagram = [](const FileDescriptor& socket, uint16_t id, int fragment_count) {
+    for (int index = 0; index < fragment_count; ++index) {
+      const Frame frame = BuildFrame({.id = id,
+                                      .payload_size = 100,
+                                      .protocol = IPPROTO_UDP,
+                                      .fragment_field = static_cast<uint16_t>(
+                                          (index + 1 < fragment_count ? 0x2000 : 0) | index)});
+      ASSERT_TRUE(SendText(socket, EncodeFrame(std::string(frame.begin(), frame.end()))));
+    }
+  };
+  send_datagram(bulk_client, 1, 3);
+  BeginBatch(true);
+  ASSERT_TRUE(port.ReadFrame(kAllClasses));
+  storage.CountFrame();
+  send_datagram(client, 2, 2);
+  std::vector<uint16_t> ids;
+  for (const std::string& frame : ReadUntilIdle()) {
+    ids.push_back(frame[kEthernetHeaderSize + kIpv4IdOffset + 1]);
+  }
+  EXPECT_THAT(ids, ElementsAre(1, 1, 2, 2));
 }
 
 TEST_F(StreamHostPortTest, ReadsOldConnectionsFirstAndWritesToTheNewest) {

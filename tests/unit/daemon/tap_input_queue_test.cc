@@ -84,6 +84,19 @@ TEST_F(TapInputQueueTest, HigherClassGoesFirstAndALowerOneKeepsItsShare) {
   EXPECT_NEAR(std::ranges::count(PopIds(900), 60'000), 20, 4);
 }
 
+TEST_F(TapInputQueueTest, FragmentsPassThoseOfALowerClass) {
+  for (const uint8_t dscp : {8, 34}) {
+    for (const uint16_t fragment_field : {0x2000, 130}) {
+      Push({.port = dscp,
+            .id = dscp,
+            .type_of_service = static_cast<uint8_t>(dscp << 2),
+            .protocol = IPPROTO_UDP,
+            .fragment_field = fragment_field});
+    }
+  }
+  EXPECT_THAT(PopIds(), ElementsAre(34, 34, 8, 8));
+}
+
 TEST_F(TapInputQueueTest, FlowsThatChangeTheirClassesStayInOrderWhileClassesPause) {
   std::mt19937 random(1);
   ClassSet readable_classes = 0;

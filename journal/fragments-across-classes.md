@@ -1,0 +1,46 @@
+# Fragments of several classes between two hosts
+
+## Problem
+Linux discards a datagram, uncounted, once 64 other fragments of its source have come between two of its own. Classes pass each other at a host's port, in the channels, on links and at the destination's port.
+The [first remedy](bugs/fragments-merge-classes.md) kept all fragments between two hosts in the order of their acceptance. It had two defects, which a model's independent test found:
+
+- The order of acceptance is not the host's. The ToR pauses one connection of a stream host within a datagram while another goes on, so datagrams were still lost.
+- Two fragmented flows shared one class, and waited a round trip at each change.
+
+## Options
+| Option | Outcome |
+|---|---|
+| Keep the order, and never pause within a datagram | Not built. It ends the loss, but the flows still share a class |
+| The egress holds each datagram until it is complete | Not built. A packet stays in its ingress buffer and its grant until it is written. Those can be 24 packets and one, a datagram has 45, and a TAP port begins one for each destination. Each such deadlock would cost a timeout. A kill within the write splits the datagram all the same |
+| The egress lets only one class have open datagrams | Not built. A guest's two threads interleave theirs on one connection, so the awaited fragment can lie behind a full buffer of held ones |
+| A flag says that the ingress has the next fragment | Not built. It needs no timeout, but a host's thread that loses its processor for 64 frame times would lose its datagram |
+| **The egress holds other classes once 40 fragments have passed an open datagram** | `FragmentGate`. The 40 that were written have freed as much at the ingress, and the awaited class has its own buffers, so its fragment can always come |
+
+Within a class nothing passes a fragment, so a class only has to receive the host's order. That took three changes:
+
+- A fragment no longer follows its flow into another class, where it would meet that class's datagrams. So a fragmented flow that alternates between classes now moves one datagram in each round trip.
+- A stream port finishes one connection's datagram before another connection begins one in the same class.
+- The ingress stores the flow of each open datagram. After a restart, the rest of one had no flow, and so waited for all other classes, which the egress held for that very fragment.
+
+The egress stores which classes of a source have open datagrams, before it writes their first fragment. Its successor holds the others until each of those has sent a fragment.
+
+## The timeout
+An incomplete datagram holds only its own source's packets in other classes, from the 41st fragment on. The wait ends after 500 ms, but 100 to 250 probe periods, without a fragment of its class. The campaign's lone fragments showed three wrong guesses:
+
+| Guess | Result |
+|---|---|
+| 500 ms suits every fabric | 10 of 757 seeds, with periods of 1 ms, made no progress in 400 periods |
+| Counting periods makes the timeout proof against stalls | A switch that runs in one period of 100 waited 100 times as long. Now a gap counts, up to half of the timeout |
+| A rack without a trusted route is in an outage | Slow machines have suspect routes most of the time. A recent record from the rack now counts too |
+
+**Limit:** a datagram is still lost, uncounted, if its next fragment is later than that timeout while both ToRs run, and 64 of another class are waiting. So is one that the host itself spreads within a class.
+
+## Results
+Real processes, 20 Mbit/s links, 6 s, a kernel as the receiver; one run each. The flows offer 30 Mbit/s each, in datagrams of 8 KB unless stated.
+
+| Sender | Datagrams before | After |
+|---|---|---|
+| Stream; training and bulk | 1,392 and 153; 1 lost | 1,650 and 48; none lost |
+| Stream; control, training, and bulk of 60 KB | 9 lost | None lost |
+| TAP; training and bulk | 496 and 496, which is 56% of the link | 1,666 and 52, which is 97% |
+| TAP; the same with 60 KB | 121 and 120 | 227 and 8 |

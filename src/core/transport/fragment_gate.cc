@@ -1,0 +1,157 @@
+#include "core/transport/fragment_gate.h"
+
+#include "core/wire/fragment.h"
+
+namespace suvi {
+namespace {
+
+// Linux has discarded a datagram that this many fragments have passed.
+constexpr uint64_t kReassemblyDistance = 64;
+// Covers a host's thread without a processor.
+constexpr Duration kTimeout = std::chrono::milliseconds(500);
+// The first covers the turn of a class with a minimum share on slow links, whose periods are long.
+constexpr int kMinTimeoutPeriods = 100;
+constexpr int kMaxTimeoutPeriods = 250;
+
+// The ingress ToR must not give up the packets that wait.
+Duration GetTimeout(const SwitchLimits& limits) {
+  return std::min(std::clamp(kTimeout, kMinTimeoutPeriods * limits.probe_period,
+                             kMaxTimeoutPeriods * limits.probe_period),
+                  limits.give_up_timeout / 2);
+}
+
+}  // namespace
+
+FragmentGate::FragmentGate(SwitchContext& context, HostPortIndex port)
+    : context_(context),
+      stored_classes_(context.counters.fragments.open_classes[port]),
+      inherited_classes_(stored_classes_),
+      inheritance_end_time_(context.now + context.limits.give_up_timeout),
+      period_time_(context.now) {}
+
+bool FragmentGate::Source::CanPass(const Packet& packet) const {
+  if (!packet.is_fragment || open_datagrams.empty()) return true;
+  const OpenDatagram& oldest = open_datagrams.front();
+  return oldest.traffic_class == packet.traffic_class ||
+         fragment_count - oldest.position < kMaxOvertakingCount;
+}
+
+FragmentGate::Source& FragmentGate::GetSource(SourceKey key) {
+  const auto [entry, is_new] = sources_.try_emplace(key);
+  Source& source = entry->second;
+  if (!is_new) return source;
+  source.slot_index = MixBits(uint64_t{key.first} << 32 | key.second) % stored_classes_.size();
+  source.active_classes = inherited_classes_[source.slot_index];
+  source.fragment_count = kMaxOvertakingCount;
+  for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+    if ((source.active_classes & GetClassBit(index)) != 0) {
+      source.open_datagrams.push_back({.traffic_class = index});
+    }
+  }
+  return source;
+}
+
+bool FragmentGate::TryPassSlowly(Packet* packet) {
+  const SourceKey key(packet->source_rack, packet->sender);
+  if (!packet->is_fragment && !sources_.contains(key)) return true;
+  Source& source = GetSource(key);
+  PacketQueue& held_packets = source.lanes[packet->traffic_class].held_packets;
+  if (held_packets.empty() && source.CanPass(*packet)) {
+    if (packet->is_fragment) RecordFragment(source, *packet);
+    return true;
+  }
+  if (!source.has_held_packets()) holding_sources_.push_back(&source);
+  held_packets.PushBack(packet);
+  return false;
+}
+
+void FragmentGate::RecordFragment(Source& source, const Packet& fragment) {
+  const auto packet = Ipv4Packet::Parse(Bytes(fragment.ip_packet(), fragment.ip_size));
+  if (!packet) return;
+  const FragmentInfo info(*packet);
+  const TrafficClass traffic_class = fragment.traffic_class;
+  ++source.fragment_count;
+  source.release_time = std::max(source.release_time, fragment.ready_time);
+  source.lanes[traffic_class].silent_time = source.lanes[traffic_class].outage_time = {};
+  std::erase_if(source.open_datagrams, [&](const OpenDatagram& datagram) {
+    return source.fragment_count - datagram.position >= kReassemblyDistance ||
+           (datagram.hash ? *datagram.hash == info.datagram_hash
+                          : datagram.traffic_class == traffic_class);
+  });
+  if (info.is_last) return;
+  source.open_datagrams.push_back({info.datagram_hash, source.fragment_count, traffic_class});
+  source.active_classes |= GetClassBit(traffic_class);
+  stored_classes_[source.slot_index] |= GetClassBit(traffic_class);
+}
+
+ClassSet FragmentGate::GetReadyClasses() const {
+  ClassSet classes = 0;
+  for (const Source* source : holding_sources_) {
+    for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+      if (source->IsReady(index)) classes |= GetClassBit(index);
+    }
+  }
+  return classes;
+}
+
+Packet* FragmentGate::PopPacket(TrafficClass traffic_class) {
+  const auto entry = std::ranges::find_if(
+      holding_sources_, [&](const Source* source) { return source->IsReady(traffic_class); });
+  Source& source = **entry;
+  holding_sources_.erase(entry);
+  Packet* packet = source.lanes[traffic_class].held_packets.PopFront();
+  if (source.has_held_packets()) holding_sources_.push_back(&source);
+  packet->ready_time = std::max(packet->ready_time, source.release_time);
+  if (packet->is_fragment) RecordFragment(source, *packet);
+  return packet;
+}
+
+void FragmentGate::RemoveRack(RackId rack, PacketQueue& packets) {
+  for (auto entry = sources_.lower_bound({rack, 0});
+       entry != sources_.end() && entry->first.first == rack; entry = sources_.erase(entry)) {
+    std::erase(holding_sources_, &entry->second);
+    for (Lane& lane : entry->second.lanes) {
+      lane.held_packets.Drain([&](Packet* packet) { packets.PushBack(packet); });
+    }
+  }
+}
+
+void FragmentGate::AdvanceTimers(SourceKey key, Source& source, const PortView& view) {
+  const SwitchLimits& limits = context_.limits;
+  // An outage of the rack, a stall of this process and a blocked host take at most this much.
+  const Duration max_gap = GetTimeout(limits) / 2;
+  const bool is_alive = view.is_rack_alive(key.first, context_.now - max_gap);
+  const Duration elapsed_time = std::min(context_.now - period_time_, max_gap);
+  for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+    if ((source.active_classes & GetClassBit(index)) == 0) continue;
+    Lane& lane = source.lanes[index];
+    (is_alive ? lane.silent_time : lane.outage_time) += elapsed_time;
+    if (lane.silent_time < GetTimeout(limits) && lane.outage_time < limits.give_up_timeout)
+      continue;
+    if (view.has_queued_fragment(key.first, key.second, index)) {
+      lane.silent_time = lane.outage_time = {};
+      continue;
+    }
+    std::erase_if(source.open_datagrams,
+                  [&](const OpenDatagram& datagram) { return datagram.traffic_class == index; });
+    source.active_classes &= ~GetClassBit(index);
+    inherited_classes_[source.slot_index] &= ~GetClassBit(index);
+    source.release_time = std::max(source.release_time, context_.now);
+  }
+}
+
+void FragmentGate::EndPeriod(const PortView& view) {
+  if (context_.now >= inheritance_end_time_) inherited_classes_ = {};
+  FragmentState::OpenClasses classes = inherited_classes_;
+  for (auto entry = sources_.begin(); entry != sources_.end();) {
+    Source& source = entry->second;
+    AdvanceTimers(entry->first, source, view);
+    classes[source.slot_index] |= source.active_classes;
+    const bool is_idle = source.active_classes == 0 && !source.has_held_packets();
+    entry = is_idle ? sources_.erase(entry) : std::next(entry);
+  }
+  stored_classes_ = classes;
+  period_time_ = context_.now;
+}
+
+}  // namespace suvi

@@ -1,0 +1,159 @@
+// Fragmented datagrams of several classes between two hosts, judged by Linux's rule of reassembly.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "core/transport/class_test_fixture.h"
+
+namespace suvi {
+namespace {
+
+using std::chrono_literals::operator""ms;
+
+constexpr int kFragmentCount = 6;
+
+class FragmentGateTest : public ClassTest {
+ protected:
+  FragmentGateTest() { SetReverseRoute(true); }
+
+  void SetReverseRoute(bool is_up) { destination_.process->router.advertised = is_up ? 1 : 0; }
+
+  // Sends the fragments from `begin` to `end` of a datagram. The class is also its flow.
+  void SendFragments(TrafficClass traffic_class, uint16_t id, int begin, int end) {
+    for (int index = begin; index < end; ++index) {
+      AcceptFragment(traffic_class, traffic_class, id, index, index + 1 == kFragmentCount);
+      ids_[packet_number_] = id;
+    }
+    ingress().Poll();
+  }
+  void SendTrainingDatagrams(int count) {
+    while (count-- > 0) SendFragments(kTrainingClass, next_id_++, 0, kFragmentCount);
+  }
+  // Leaves the receiver with half a bulk datagram, and 120 training fragments on their way.
+  void InterruptBulkDatagram() {
+    SendFragments(kBulkClass, 0, 0, kFragmentCount / 2);
+    RunFor(10ms);
+    SendTrainingDatagrams(20);
+    RunFor(50ms);
+  }
+  void FinishBulkDatagram() { SendFragments(kBulkClass, 0, kFragmentCount / 2, kFragmentCount); }
+
+  // As ip_frag_too_far, with the default ipfrag_max_dist.
+  void ExpectAllReassembled() const {
+    ASSERT_EQ(numbers_.size(), packet_number_);
+    std::map<uint16_t, size_t> positions;
+    for (size_t position = 0; position < numbers_.size(); ++position) {
+      const auto [entry, is_first] = positions.try_emplace(ids_.at(numbers_[position]), position);
+      ASSERT_LE(position - std::exchange(entry->second, position), 64) << entry->first;
+    }
+  }
+
+  // By packet number.
+  std::map<int, uint16_t> ids_;
+  uint16_t next_id_ = 1;
+};
+
+TEST_F(FragmentGateTest, FragmentsOfAHigherClassPassThoseThatAreNotOpen) {
+  SendFragments(kBulkClass, 0, 0, kFragmentCount);
+  SendTrainingDatagrams(20);
+  RunFor(20ms, kBulkSet);
+  EXPECT_EQ(std::ranges::count(classes_, kTrainingClass), 20 * kFragmentCount);
+  RunFor(200ms);
+  EXPECT_EQ(std::ranges::count(classes_, kBulkClass), kFragmentCount);
+}
+
+TEST_F(FragmentGateTest, DatagramThatIsPausedAtItsSourceIsReassembled) {
+  InterruptBulkDatagram();
+  FinishBulkDatagram();
+  RunFor(50ms);
+  ExpectAllReassembled();
+}
+
+TEST_F(FragmentGateTest, OpenDatagramOutlastsARestartOfTheEgress) {
+  InterruptBulkDatagram();
+  RestartEgress();
+  SetReverseRoute(true);
+  RunFor(300ms);
+  FinishBulkDatagram();
+  RunFor(300ms);
+  ExpectAllReassembled();
+}
+
+TEST_F(FragmentGateTest, OpenDatagramOutlastsAnOutageOfTheIngress) {
+  InterruptBulkDatagram();
+  SetReverseRoute(false);
+  RunFor(3000ms, kAllClasses);
+  RestartIngress();
+  SetReverseRoute(true);
+  FinishBulkDatagram();
+  RunFor(300ms);
+  ExpectAllReassembled();
+}
+
+TEST_F(FragmentGateTest, DatagramWhoseRestIsQueuedDoesNotTimeOut) {
+  InterruptBulkDatagram();
+  writes_per_step_ = 0;
+  FinishBulkDatagram();
+  RunFor(3000ms);
+  writes_per_step_ = SIZE_MAX;
+  RunFor(50ms);
+  ExpectAllReassembled();
+}
+
+TEST_F(FragmentGateTest, IncompleteDatagramDelaysOnlyItsSourcesOtherFragmentsUntilTheTimeout) {
+  InterruptBulkDatagram();
+  SendPackets(kControlClass, /*flow_hash=*/7);
+  RunFor(5ms);
+  EXPECT_EQ(numbers_.back(), packet_number_);
+  RunFor(std::max<Duration>(500ms, 100 * limits().probe_period));
+  EXPECT_EQ(numbers_.size(), packet_number_);
+}
+
+TEST_F(FragmentGateTest, IncompleteDatagramDelaysNothingOfItsOwnClass) {
+  SendFragments(kTrainingClass, 0, 0, 1);
+  SendTrainingDatagrams(20);
+  RunFor(20ms);
+  ExpectAllInOrder();
+}
+
+TEST_F(FragmentGateTest, HeldPacketsOfAnUnreachableRackAreWrittenInTheEnd) {
+  InterruptBulkDatagram();
+  SetReverseRoute(false);
+  RunFor(limits().give_up_timeout + 1000ms, kAllClasses);
+  EXPECT_EQ(numbers_.size(), packet_number_);
+}
+
+TEST_F(FragmentGateTest, DatagramsOfFourClassesAreReassembledAmongPausesLossesAndRestarts) {
+  std::mt19937 random(1);
+  PerClass<uint16_t> ids{};
+  PerClass<int> indexes{};
+  const auto send_fragment = [&](TrafficClass traffic_class) {
+    int& index = indexes[traffic_class];
+    if (index == 0) ids[traffic_class] = next_id_++;
+    SendFragments(traffic_class, ids[traffic_class], index, index + 1);
+    index = (index + 1) % kFragmentCount;
+  };
+  for (int round = 0; round < 300; ++round) {
+    for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+      const int count = random() % 4 == 0 ? 100 : 1;
+      for (int sent = 0; sent < count && ingress().ledger().HasCapacity(0, index); ++sent) {
+        send_fragment(index);
+      }
+    }
+    writes_per_step_ = 1 + random() % 100;
+    RunFor(5ms, random() % 4 == 0 ? random() % 16 : 0);
+    if (random() % 30 == 0) RestartIngress();
+    if (random() % 30 == 0) RestartEgress();
+    SetReverseRoute(true);
+  }
+  for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+    while (indexes[index] != 0) send_fragment(index);
+  }
+  writes_per_step_ = 100;
+  RunFor(3000ms);
+  EXPECT_GT(packet_number_, 5000);
+  ExpectAllReassembled();
+}
+
+}  // namespace
+}  // namespace suvi
