@@ -18,7 +18,7 @@ void CheckInterrupt() {
   if (is_interrupted != 0) throw OperationError("interrupted");
 }
 
-StartOptions MakeStartOptions(const std::filesystem::path& run_directory, Ipv4Address machine,
+StartOptions MakeStartOptions(const std::filesystem::path& run_directory, MachineAddress machine,
                               bool awaits_routes) {
   StartOptions options{.run_directory = run_directory,
                        .machine = machine,
@@ -45,7 +45,7 @@ void SetAffinity(pid_t pid, std::span<const int> cpus) {
   CheckSystemCall(sched_setaffinity(pid, sizeof(set), &set), "sched_setaffinity");
 }
 
-ScopedFabric::ScopedFabric(const Topology& topology, Ipv4Address machine, bool awaits_routes)
+ScopedFabric::ScopedFabric(const Topology& topology, MachineAddress machine, bool awaits_routes)
     : run_directory_(std::filesystem::temp_directory_path() /
                      fmt::format("switch-bench-{}-{}", getpid(), machine)),
       fabric_(StartFabric(topology, MakeStartOptions(run_directory_, machine, awaits_routes))) {}

@@ -21,7 +21,7 @@ void SetAffinity(pid_t pid, std::span<const int> cpus);
 class ScopedFabric {
  public:
   // Starts the switches of `machine`. Without `awaits_routes` it waits only for their sockets.
-  explicit ScopedFabric(const Topology& topology, Ipv4Address machine = kLoopbackAddress,
+  explicit ScopedFabric(const Topology& topology, MachineAddress machine = kLoopbackAddress,
                         bool awaits_routes = true);
   ScopedFabric(const ScopedFabric&) = delete;
   ScopedFabric& operator=(const ScopedFabric&) = delete;

@@ -20,6 +20,8 @@ using HostPortIndex = uint8_t;
 using HostIndex = uint32_t;
 // IPv4 address in host byte order.
 using Ipv4Address = uint32_t;
+// The IPv4 address of a machine that runs switches, in host byte order. Hosts never see it.
+using MachineAddress = uint32_t;
 // Random and nonzero for each start of a ToR; compared only for equality.
 using Incarnation = uint32_t;
 

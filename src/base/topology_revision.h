@@ -24,7 +24,7 @@ struct alignas(uint64_t) Placement {
 
   // Zero if the switch has never moved.
   uint32_t generation = 0;
-  Ipv4Address address = 0;
+  MachineAddress address = 0;
 };
 
 // A switch's revision, which changes without a new process.

@@ -58,7 +58,7 @@ class ApplyCommand : public TransactionCommand {
   }
 
   std::filesystem::path topology_path_;
-  std::optional<Ipv4Address> machine_;
+  std::optional<MachineAddress> machine_;
   std::vector<std::string> assignments_;
   bool is_dry_run_ = false;
   bool is_forced_ = false;

@@ -31,7 +31,7 @@ constexpr auto kCountOptions = std::to_array<CountOption>({
 });
 
 void WarnOfSeparatingMachine(const Topology& topology) {
-  const std::vector<Ipv4Address> machines = ListSeparatingMachines(topology);
+  const std::vector<MachineAddress> machines = ListSeparatingMachines(topology);
   if (machines.empty()) return;
   PrintWarning(fmt::format(
       "the failure of machine {} would separate racks of the other machines; choose more "
@@ -155,7 +155,7 @@ class GenerateCommand : public Command {
     ApplyMachineOption("--add-machine", added_machines_, [&](std::string_view text) {
       AddMachine(topology, ParseMachineAddress(text));
     });
-    std::vector<Ipv4Address> removed_addresses;
+    std::vector<MachineAddress> removed_addresses;
     ApplyMachineOption("--remove-machine", removed_machines_, [&](std::string_view text) {
       removed_addresses.push_back(ParseMachineAddress(text));
     });

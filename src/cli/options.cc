@@ -15,7 +15,7 @@ void AddRunDirectoryOption(CLI::App& app, std::filesystem::path& directory) {
 
 void AddJsonFlag(CLI::App& app, bool& is_json) { app.add_flag("--json", is_json, "Print JSON"); }
 
-void AddMachineOption(CLI::App& app, std::optional<Ipv4Address>& machine) {
+void AddMachineOption(CLI::App& app, std::optional<MachineAddress>& machine) {
   AddParsedOption(app, "--machine", machine, ParseIpv4Address,
                   "This machine's address in the topology file")
       ->type_name("ADDRESS");

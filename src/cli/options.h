@@ -68,7 +68,7 @@ CLI::Option* AddIntegerOption(CLI::App& app, const std::string& name, Value& val
 // adds --run-dir to override that. The launcher creates the directory and checks its owner.
 void AddRunDirectoryOption(CLI::App& app, std::filesystem::path& directory);
 void AddJsonFlag(CLI::App& app, bool& is_json);
-void AddMachineOption(CLI::App& app, std::optional<Ipv4Address>& machine);
+void AddMachineOption(CLI::App& app, std::optional<MachineAddress>& machine);
 // Adds the repeatable --set KEY=VALUE.
 void AddSetOption(CLI::App& app, std::vector<std::string>& assignments);
 

@@ -16,7 +16,8 @@ class RunCommand : public Command {
   ExitStatus Run() override {
     const Fabric fabric = Fabric::Open(run_directory_);
     const Topology& topology = fabric.topology();
-    const Ipv4Address address = topology.switches[fabric.local_switches().front()].endpoint.address;
+    const MachineAddress address =
+        topology.switches[fabric.local_switches().front()].endpoint.address;
     if (machine_.value_or(address) != address) {
       throw InputError(fmt::format("--machine is {}, but the switches in {} are those of {}",
                                    FormatIpv4Address(*machine_), run_directory_.string(),
@@ -35,7 +36,7 @@ class RunCommand : public Command {
  private:
   ExperimentInputs inputs_;
   std::filesystem::path run_directory_;
-  std::optional<Ipv4Address> machine_;
+  std::optional<MachineAddress> machine_;
   RunOptions options_;
 };
 

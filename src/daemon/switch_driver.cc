@@ -69,7 +69,7 @@ SwitchDriver::SwitchDriver(SwitchConfig& config, SharedState state, CustodyMemor
 
 // A replay with a forged source gets as many replies as the links' own handshakes could cause.
 std::optional<std::vector<uint8_t>> SwitchDriver::AnswerStrayHello(Bytes datagram,
-                                                                   Ipv4Address source) {
+                                                                   MachineAddress source) {
   if (const TimePoint now = GetMonotonicTime(); now >= stray_hello_refill_time_) {
     stray_hello_refill_time_ = now + config_.probe_period();
     stray_hello_budget_ = config_.ports.size();

@@ -75,7 +75,7 @@ class SwitchDriver final : private SwitchOutput {
   // Returns false, and changes nothing, if the configuration needs a new process.
   bool Reconfigure();
   void UpdatePortPrefixes();
-  std::optional<std::vector<uint8_t>> AnswerStrayHello(Bytes datagram, Ipv4Address source);
+  std::optional<std::vector<uint8_t>> AnswerStrayHello(Bytes datagram, MachineAddress source);
   nlohmann::json ExchangeEchoes(const nlohmann::json& request);
   // Once a prefix has moved; see SourcePermits.
   void RecordInputEnds();

@@ -23,7 +23,7 @@ class ConfiguredGraph;
 struct Endpoint {
   bool operator==(const Endpoint&) const = default;
 
-  Ipv4Address address = 0;
+  MachineAddress address = 0;
   uint16_t port = 0;
 };
 
@@ -87,7 +87,7 @@ struct SwitchConfig {
   // May be null. It is stored apart from the rest, since a change of it needs no new process.
   std::shared_ptr<const ConfiguredGraph> graph;
   // The address of each rack's machine, according to this switch's file. Only a ToR has them.
-  std::vector<Ipv4Address> rack_machines;
+  std::vector<MachineAddress> rack_machines;
   // The last move of each switch that has moved. One takes effect when this machine's
   // TopologyRevision has reached its generation, so a rollback leaves none behind.
   std::vector<SwitchMove> moves;

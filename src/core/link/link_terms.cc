@@ -154,7 +154,7 @@ std::optional<LinkTerms::Refusal> LinkTerms::CheckHello(const Hello& hello) {
 
 std::optional<std::vector<uint8_t>> BuildMoveNotice(const SwitchConfig& config,
                                                     const SharedRevision& revision, Bytes datagram,
-                                                    Ipv4Address source) {
+                                                    MachineAddress source) {
   const auto parsed = ParseDatagram(datagram);
   const auto* hello = std::get_if<Hello>(&parsed);
   if (hello == nullptr) return std::nullopt;

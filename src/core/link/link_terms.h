@@ -58,7 +58,7 @@ class LinkTerms {
 // neighbor that has moved away from there, returns the reply that tells it so.
 std::optional<std::vector<uint8_t>> BuildMoveNotice(const SwitchConfig& config,
                                                     const SharedRevision& revision, Bytes datagram,
-                                                    Ipv4Address source);
+                                                    MachineAddress source);
 
 // Returns why the link on `port` has no session although its neighbor runs, or an empty string.
 // For example "host_mtu differs: 1500 here, 9000 at agg-0-1".

@@ -37,7 +37,7 @@ class LinkSockets {
   using ProgressHandler = std::function<void(TimePoint)>;
   // Returns the reply, if any, to a hello from an address and port at which no neighbor is.
   using StrayHelloHandler =
-      std::function<std::optional<std::vector<uint8_t>>(Bytes, Ipv4Address source)>;
+      std::function<std::optional<std::vector<uint8_t>>(Bytes, MachineAddress source)>;
   using UnixClock = Duration (*)();
 
   // `config` and `ignored_datagrams` must outlive the object. `max_buffer_size` limits SO_RCVBUF
@@ -103,7 +103,7 @@ class LinkSockets {
                         const DatagramHandler& handler);
   [[nodiscard]] Endpoint GetNeighborEndpoint(size_t port) const {
     const uint64_t value = neighbor_endpoints_[port].Get();
-    return {static_cast<Ipv4Address>(value >> 16), static_cast<uint16_t>(value)};
+    return {static_cast<MachineAddress>(value >> 16), static_cast<uint16_t>(value)};
   }
   void AnswerStrayHello(Bytes datagram, const sockaddr_in& source);
   [[nodiscard]] bool HasCarrier(PortIndex port, bool may_wait);

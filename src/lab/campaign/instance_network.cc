@@ -13,7 +13,7 @@ PortIndex FindPort(const SwitchConfig& config, SwitchId neighbor) {
 
 }  // namespace
 
-SimulatedSwitch* InstanceNetwork::FindInstance(SwitchId id, Ipv4Address machine) {
+SimulatedSwitch* InstanceNetwork::FindInstance(SwitchId id, MachineAddress machine) {
   const auto instance =
       std::find_if(instances_.rbegin(), instances_.rend(), [&](const auto& entry) {
         return entry.config().id == id && entry.config().endpoint.address == machine;
@@ -59,7 +59,7 @@ void InstanceNetwork::RunFor(Duration duration) {
 SimulatedSwitch* InstanceNetwork::DeliverTrain(SimulatedSwitch& source, DatagramTrain train) {
   const SwitchConfig& config = source.config();
   const PortIndex source_port = FindPort(config, train.destination);
-  const Ipv4Address machine = config.ports[source_port].neighbor_endpoint.address;
+  const MachineAddress machine = config.ports[source_port].neighbor_endpoint.address;
   SimulatedSwitch* destination = FindInstance(train.destination, machine);
   if (destination == nullptr || destination->state() == ProcessState::kDead ||
       separated_machines_.contains(machine) !=

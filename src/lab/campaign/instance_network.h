@@ -18,12 +18,14 @@ class InstanceNetwork {
   [[nodiscard]] TimePoint now() const { return now_; }
   [[nodiscard]] std::list<SimulatedSwitch>& instances() { return instances_; }
   // Returns the newest one, or null.
-  [[nodiscard]] SimulatedSwitch* FindInstance(SwitchId id, Ipv4Address machine);
+  [[nodiscard]] SimulatedSwitch* FindInstance(SwitchId id, MachineAddress machine);
 
   // An earlier instance at the same machine must be dead, and stay so.
   SimulatedSwitch& StartInstance(const SwitchConfig& config, TopologyRevision revision);
   // No datagram passes between one of `machines` and any other.
-  void SetPartition(std::set<Ipv4Address> machines) { separated_machines_ = std::move(machines); }
+  void SetPartition(std::set<MachineAddress> machines) {
+    separated_machines_ = std::move(machines);
+  }
   // The instances may be changed between calls.
   void RunFor(Duration duration);
 
@@ -37,7 +39,7 @@ class InstanceNetwork {
   // Not zero, which a switch may use for "never happened".
   TimePoint now_{std::chrono::seconds(1000)};
   std::list<SimulatedSwitch> instances_;
-  std::set<Ipv4Address> separated_machines_;
+  std::set<MachineAddress> separated_machines_;
 };
 
 }  // namespace suvi

@@ -11,7 +11,7 @@
 namespace suvi {
 namespace {
 
-constexpr Ipv4Address kFirstMachine = 0x0a000001;
+constexpr MachineAddress kFirstMachine = 0x0a000001;
 // As for the other variants: the backoff of a retransmission timer after the longest scenario.
 constexpr int kProgressTimeoutPeriods = 400;
 
@@ -45,7 +45,7 @@ class MoveRun {
 
   void Run() {
     if (file_.switches.size() < 2) return;
-    for (const Ipv4Address address : ListMachines(file_)) StartMachine(address);
+    for (const MachineAddress address : ListMachines(file_)) StartMachine(address);
     RunTraffic(choices_.Pick({5, 40}));
     for (uint32_t count = choices_.Pick({1, 1, 2}); count > 0; --count) MoveMachine();
     Heal();
@@ -69,7 +69,7 @@ class MoveRun {
   }
 
  private:
-  void Log(std::string_view action, Ipv4Address address) {
+  void Log(std::string_view action, MachineAddress address) {
     log_ += fmt::format("{:.4f} s, before packet {}: {} {}\n",
                         ToSeconds(network_.now().time_since_epoch()), hosts_.sent_count(),
                         FormatIpv4Address(address), action);
@@ -80,7 +80,7 @@ class MoveRun {
     return network_.FindInstance(id, file_.switches[id].endpoint.address) == &instance;
   }
 
-  [[nodiscard]] std::vector<SimulatedSwitch*> ListInstances(Ipv4Address address) {
+  [[nodiscard]] std::vector<SimulatedSwitch*> ListInstances(MachineAddress address) {
     std::vector<SimulatedSwitch*> instances;
     for (SimulatedSwitch& instance : network_.instances()) {
       if (instance.config().endpoint.address == address && !removed_instances_.contains(&instance))
@@ -104,7 +104,7 @@ class MoveRun {
   }
 
   // `suvi up` knows of no move, and of a generation only if the file states it.
-  void StartMachine(Ipv4Address address) {
+  void StartMachine(MachineAddress address) {
     Log("starts", address);
     for (SimulatedSwitch* instance : ListInstances(address)) RemoveInstance(*instance);
     Machine& machine =
@@ -116,7 +116,7 @@ class MoveRun {
   }
 
   // The steps of a Rollout, before it publishes the revision.
-  void ConfigureMachine(Ipv4Address address, const Topology& topology) {
+  void ConfigureMachine(MachineAddress address, const Topology& topology) {
     for (const SwitchConfig& config : MakeConfigs(topology)) {
       SimulatedSwitch* instance = network_.FindInstance(config.id, address);
       if (instance != nullptr && removed_instances_.contains(instance)) instance = nullptr;
@@ -137,7 +137,7 @@ class MoveRun {
     }
   }
 
-  void ApplyFile(Ipv4Address address) {
+  void ApplyFile(MachineAddress address) {
     Machine& machine = machines_.at(address);
     Topology target = file_;
     for (size_t id = 0; id < target.switches.size(); ++id) {
@@ -159,30 +159,30 @@ class MoveRun {
     Log("has applied the file", address);
   }
 
-  void SetLost(Ipv4Address address, Loss loss, bool is_lost) {
+  void SetLost(MachineAddress address, Loss loss, bool is_lost) {
     Log(is_lost ? fmt::format("is lost in way {}", fmt::underlying(loss)) : "returns", address);
     if (loss == Loss::kPartition)
-      network_.SetPartition(is_lost ? std::set{address} : std::set<Ipv4Address>());
+      network_.SetPartition(is_lost ? std::set{address} : std::set<MachineAddress>());
     for (SimulatedSwitch* instance : ListInstances(address)) {
       if (loss == Loss::kPause) instance->SetPaused(is_lost);
       if (loss == Loss::kCrash) is_lost ? instance->Kill() : instance->Start(network_.now());
     }
   }
 
-  Ipv4Address PickMachine(const std::vector<Ipv4Address>& machines) {
+  MachineAddress PickMachine(const std::vector<MachineAddress>& machines) {
     return machines[choices_.DrawBelow(machines.size())];
   }
 
   void DisturbMachines() {
-    const std::vector<Ipv4Address> machines = ListMachines(file_);
-    std::set<Ipv4Address> side;
+    const std::vector<MachineAddress> machines = ListMachines(file_);
+    std::set<MachineAddress> side;
     if (choices_.DrawChance(0.5)) {
       for (const auto& [address, machine] : machines_) {
         if (choices_.DrawChance(0.4)) Log("is separated", *side.insert(address).first);
       }
       return network_.SetPartition(side);
     }
-    const Ipv4Address address = PickMachine(machines);
+    const MachineAddress address = PickMachine(machines);
     Log("restarts switches", address);
     for (SimulatedSwitch* instance : ListInstances(address)) {
       if (instance->state() != ProcessState::kRunning || choices_.DrawChance(0.3)) continue;
@@ -192,15 +192,15 @@ class MoveRun {
   }
 
   void MoveMachine() {
-    std::vector<Ipv4Address> survivors = ListMachines(file_);
-    const Ipv4Address lost = PickMachine(survivors);
+    std::vector<MachineAddress> survivors = ListMachines(file_);
+    const MachineAddress lost = PickMachine(survivors);
     std::erase(survivors, lost);
     const Loss loss = choices_.Pick({Loss::kNone, Loss::kPause, Loss::kPartition, Loss::kCrash});
     SetLost(lost, loss, true);
     RunTraffic(choices_.Pick({0, 3, 20, 60}));
 
     std::vector<std::function<void()>> steps;
-    std::vector<Ipv4Address> destinations = survivors;
+    std::vector<MachineAddress> destinations = survivors;
     if (survivors.empty() || choices_.DrawChance(0.7)) {
       const bool reuses_machine = last_lost_machine_ && choices_.DrawChance(0.3);
       destinations = {reuses_machine ? *last_lost_machine_ : next_address_++};
@@ -215,7 +215,7 @@ class MoveRun {
       entry.endpoint.address = PickMachine(destinations);
       entry.move_generation = generation_;
     }
-    for (const Ipv4Address address : survivors)
+    for (const MachineAddress address : survivors)
       steps.emplace_back([this, address] { ApplyFile(address); });
     steps.emplace_back([&] { SetLost(lost, loss, false); });
     for (uint32_t count = choices_.Pick({0, 1, 3}); count > 0; --count)
@@ -347,9 +347,9 @@ class MoveRun {
   MoveHosts hosts_;
   Duration period_;
   double send_probability_ = choices_.Pick({0.05, 0.3, 1.0});
-  std::map<Ipv4Address, Machine> machines_;
-  Ipv4Address next_address_ = 0;
-  std::optional<Ipv4Address> last_lost_machine_;
+  std::map<MachineAddress, Machine> machines_;
+  MachineAddress next_address_ = 0;
+  std::optional<MachineAddress> last_lost_machine_;
   // Those that `apply` or `down` has stopped.
   std::set<const SimulatedSwitch*> removed_instances_;
   std::string log_;

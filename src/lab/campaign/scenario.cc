@@ -197,7 +197,7 @@ std::vector<HostOutage> GenerateOutages(Choices& choices, size_t host_count, Dur
 }
 
 void AddMachines(Choices& choices, Scenario& scenario) {
-  constexpr Ipv4Address kFirstAddress = 0xc0000201;  // 192.0.2.1, reserved by RFC 5737.
+  constexpr MachineAddress kFirstAddress = 0xc0000201;  // 192.0.2.1, reserved by RFC 5737.
   const uint32_t machine_count = choices.Pick({2, 3, 20});
   for (TopologySwitch& entry : scenario.topology.switches) {
     entry.endpoint.address = kFirstAddress + choices.DrawBelow(machine_count);

@@ -10,7 +10,7 @@ namespace {
 // Returns the most by which any clock can be ahead of the first machine's, or else behind it.
 Duration ComputeMaxOffset(const Evidence& evidence, bool is_ahead) {
   const Topology& topology = evidence.topology;
-  std::map<Ipv4Address, Duration> offsets;
+  std::map<MachineAddress, Duration> offsets;
   for (const SwitchId id : evidence.fabric.switches) {
     offsets.emplace(GetMachine(topology, id), offsets.empty() ? Duration() : kOpenEnd);
   }

@@ -23,7 +23,7 @@ UnplannedPause RemovePlannedPauses(UnplannedPause stall, const std::vector<Fault
   return stall;
 }
 
-MachineEvidence SummarizeMachine(Ipv4Address address, std::span<const SwitchTotals> switches) {
+MachineEvidence SummarizeMachine(MachineAddress address, std::span<const SwitchTotals> switches) {
   SwitchTotals sum;
   double share_sum = 0;
   for (const SwitchTotals& totals : switches) {
@@ -239,7 +239,7 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
     }
   }
 
-  std::map<Ipv4Address, std::vector<SwitchTotals>> machines;
+  std::map<MachineAddress, std::vector<SwitchTotals>> machines;
   for (size_t index = 0; index < fabric_.switches.size(); ++index) {
     const SwitchId id = fabric_.switches[index];
     const SwitchTotals& initial = initial_totals_[index];

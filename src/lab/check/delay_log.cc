@@ -71,7 +71,7 @@ FabricState DelayLog::GetFailureState(const FailoverRecord& record,
   FabricState state = GetState(record.since);
   if (!record.is_behind_pause) return state;
   const Topology& topology = evidence_.topology;
-  const Ipv4Address machine = GetMachine(topology, GetSender(topology, record.wire));
+  const MachineAddress machine = GetMachine(topology, GetSender(topology, record.wire));
   const auto spans_record = [&](Duration begin, Duration end, Duration error) {
     return begin - error <= record.since && end + error >= record.last_send;
   };

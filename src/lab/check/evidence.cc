@@ -293,7 +293,7 @@ std::vector<EvidencePart> Evidence::ListParts() const {
            fabric.totals.peak_flowlet_entries, fabric.duration}};
 }
 
-const Settings& Evidence::GetSettings(Ipv4Address machine) const {
+const Settings& Evidence::GetSettings(MachineAddress machine) const {
   const auto part = std::ranges::find(parts, machine, &EvidencePart::address);
   return part == parts.end() ? topology.settings : part->settings;
 }

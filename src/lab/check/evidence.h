@@ -134,7 +134,7 @@ struct RemoteSilence {
 
 // What the underlay did to the wires from one machine to the one at `address`.
 struct UnderlayPeer {
-  Ipv4Address address = 0;
+  MachineAddress address = 0;
   // The mean time that it added to a round trip.
   Duration round_trip{};
   double loss_fraction = 0;
@@ -144,7 +144,7 @@ struct UnderlayPeer {
 
 // Over the machine's FabricEvidence::active_duration, except for the histograms.
 struct MachineEvidence {
-  Ipv4Address address = 0;
+  MachineAddress address = 0;
   // The shares of the time in which its switches were late or throttled.
   double mean_late_share = 0;
   double max_late_share = 0;
@@ -538,7 +538,7 @@ struct RunInfo {
 
 // What a merge keeps of one machine's result.
 struct EvidencePart {
-  Ipv4Address address = 0;
+  MachineAddress address = 0;
   Settings settings;
   uint64_t peak_flowlet_entries = 0;
   Duration duration{};
@@ -559,7 +559,7 @@ struct Evidence {
   // Evidence that is not merged is its own only part.
   [[nodiscard]] std::vector<EvidencePart> ListParts() const;
   // A machine without a result is taken to have the settings of `topology`.
-  [[nodiscard]] const Settings& GetSettings(Ipv4Address machine) const;
+  [[nodiscard]] const Settings& GetSettings(MachineAddress machine) const;
   // Returns the least and the greatest hold_timeout that the ToR of `rack` had during `interval`.
   [[nodiscard]] std::pair<Duration, Duration> GetHoldTimeoutRange(RackId rack,
                                                                   Interval interval = {

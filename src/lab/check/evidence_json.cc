@@ -305,7 +305,7 @@ void EstimatePairLoads(HostEvidence& hosts) {
 // Evidence without `machines` has the lateness of a machine only if it covers no other.
 void RestoreMachine(Evidence& evidence) {
   FabricEvidence& fabric = evidence.fabric;
-  std::set<Ipv4Address> addresses;
+  std::set<MachineAddress> addresses;
   for (const SwitchId id : fabric.switches) addresses.insert(GetMachine(evidence.topology, id));
   if (addresses.size() != 1) return;
   fabric.machines.push_back({*addresses.begin(), fabric.GetMeanLateShare(),

@@ -21,7 +21,7 @@ inline SwitchId GetReceiver(const Topology& topology, WireIndex wire) {
 inline PortIndex GetSenderPort(const Topology& topology, WireIndex wire) {
   return topology.links[wire / 2].ports[wire % 2];
 }
-inline Ipv4Address GetMachine(const Topology& topology, SwitchId id) {
+inline MachineAddress GetMachine(const Topology& topology, SwitchId id) {
   return topology.switches[id].endpoint.address;
 }
 inline bool IsBetweenMachines(const Topology& topology, WireIndex wire) {

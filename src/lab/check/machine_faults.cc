@@ -48,7 +48,7 @@ void AddFaults(const MissingMachine& machine, const Evidence& evidence,
 std::vector<FaultRecord> InferMachineFaults(const Evidence& evidence) {
   const Topology& topology = evidence.topology;
   const std::vector<bool> is_covered = ListCoveredSwitches(topology, evidence.fabric);
-  std::map<Ipv4Address, MissingMachine> machines;
+  std::map<MachineAddress, MissingMachine> machines;
   for (size_t id = 0; id < is_covered.size(); ++id) {
     if (is_covered[id]) continue;
     MissingMachine& machine = machines[topology.switches[id].endpoint.address];

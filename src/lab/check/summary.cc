@@ -342,12 +342,12 @@ void AddRunDescription(const Evidence& evidence, Json& summary) {
   summary["batch_interval_s"] = ToSeconds(topology.settings.batch_interval.value());
 
   const std::vector<bool> is_covered = ListCoveredSwitches(topology, evidence.fabric);
-  std::set<Ipv4Address> missing_machines;
+  std::set<MachineAddress> missing_machines;
   for (size_t id = 0; id < is_covered.size(); ++id) {
     if (!is_covered[id]) missing_machines.insert(topology.switches[id].endpoint.address);
   }
   summary["missing_machines"] = Json::array();
-  for (const Ipv4Address machine : missing_machines) {
+  for (const MachineAddress machine : missing_machines) {
     summary["missing_machines"].push_back(FormatIpv4Address(machine));
   }
 }

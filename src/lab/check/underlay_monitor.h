@@ -43,7 +43,7 @@ class UnderlayMonitor {
     // On the opposite wire, until the last poll.
     uint64_t arrival_count = 0;
   };
-  using MachinePair = std::pair<Ipv4Address, Ipv4Address>;
+  using MachinePair = std::pair<MachineAddress, MachineAddress>;
   struct Sums {
     Duration end{};
     std::map<MachinePair, Totals> pairs;

@@ -88,7 +88,7 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
 TrafficOptions HostRunner::MakeTrafficOptions(const Fabric& fabric, uint64_t run_id,
                                               Duration last_repair_time) {
   const Topology& topology = fabric.topology();
-  const std::vector<Ipv4Address> machines = ListMachines(topology);
+  const std::vector<MachineAddress> machines = ListMachines(topology);
   const auto get_machine = [&](SwitchId id) -> uint32_t {
     return std::ranges::lower_bound(machines, topology.switches[id].endpoint.address) -
            machines.begin();

@@ -33,8 +33,8 @@ void Underlay::Carry(SwitchId source, DatagramTrain train, std::vector<DatagramT
 
 bool Underlay::ApplyLimits(SwitchId source, TimePoint send_time, DatagramTrain& train) {
   if (!model_.underlay_limits) return true;
-  const Ipv4Address sender = topology_.switches[source].endpoint.address;
-  const Ipv4Address receiver = topology_.switches[train.destination].endpoint.address;
+  const MachineAddress sender = topology_.switches[source].endpoint.address;
+  const MachineAddress receiver = topology_.switches[train.destination].endpoint.address;
   if (sender == receiver) return true;
   const size_t size = train.bytes.size();
   const std::optional<TimePoint> end_time =

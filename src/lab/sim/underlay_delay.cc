@@ -59,8 +59,9 @@ std::vector<DelayQuantiles> InterpolateMachines(const DelayProfile& profile, siz
 }
 
 UnderlayDelay::UnderlayDelay(const Topology& topology, const DelayProfile& profile, uint64_t seed) {
-  std::vector<Ipv4Address> machines = ListMachines(topology);
-  std::ranges::sort(machines, {}, [seed](Ipv4Address address) { return MixBits(seed + address); });
+  std::vector<MachineAddress> machines = ListMachines(topology);
+  std::ranges::sort(machines, {},
+                    [seed](MachineAddress address) { return MixBits(seed + address); });
   for (const TopologySwitch& entry : topology.switches) {
     machine_indexes_.push_back(std::ranges::find(machines, entry.endpoint.address) -
                                machines.begin());

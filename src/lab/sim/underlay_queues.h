@@ -13,9 +13,9 @@ namespace suvi {
 class UnderlayQueues {
  public:
   // Returns nothing if the datagrams are lost. `send_time` must not decrease between calls.
-  std::optional<TimePoint> Enqueue(const UnderlayLimits& limits, Ipv4Address source,
-                                   Ipv4Address destination, TimePoint send_time, size_t byte_count,
-                                   size_t datagram_count) {
+  std::optional<TimePoint> Enqueue(const UnderlayLimits& limits, MachineAddress source,
+                                   MachineAddress destination, TimePoint send_time,
+                                   size_t byte_count, size_t datagram_count) {
     TimePoint& machine_end_time = machine_end_times_[source];
     TimePoint& pair_end_time = pair_end_times_[{source, destination}];
     if (std::max(machine_end_time, pair_end_time) - send_time > kMaxQueueDelay) return std::nullopt;
@@ -34,8 +34,8 @@ class UnderlayQueues {
   static constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(250);
 
   // When each queue will be empty.
-  std::map<Ipv4Address, TimePoint> machine_end_times_;
-  std::map<std::pair<Ipv4Address, Ipv4Address>, TimePoint> pair_end_times_;
+  std::map<MachineAddress, TimePoint> machine_end_times_;
+  std::map<std::pair<MachineAddress, MachineAddress>, TimePoint> pair_end_times_;
 };
 
 }  // namespace suvi

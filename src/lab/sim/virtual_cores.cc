@@ -8,11 +8,11 @@ namespace {
 
 // Each machine's switches take its cores in turn, which spreads every tier evenly.
 std::vector<uint32_t> AssignCores(const Topology& topology, size_t core_count) {
-  std::map<Ipv4Address, size_t> switch_counts;
-  std::map<std::pair<Ipv4Address, size_t>, uint32_t> indexes;
+  std::map<MachineAddress, size_t> switch_counts;
+  std::map<std::pair<MachineAddress, size_t>, uint32_t> indexes;
   std::vector<uint32_t> core_indexes;
   for (const TopologySwitch& entry : topology.switches) {
-    const Ipv4Address machine =
+    const MachineAddress machine =
         IsLoopback(entry.endpoint.address) ? kLoopbackAddress : entry.endpoint.address;
     const size_t core = switch_counts[machine]++ % core_count;
     core_indexes.push_back(indexes.try_emplace({machine, core}, indexes.size()).first->second);

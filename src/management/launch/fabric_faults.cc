@@ -245,7 +245,7 @@ void Fabric::LogPorts(const Fabric& previous) const {
                .value = GetProcessStatus(id).state == SwitchState::kRunning ? 1.0 : 0.0,
                .neighbors = neighbors});
   }
-  const Ipv4Address machine = topology_.switches[local_switches_.front()].endpoint.address;
+  const MachineAddress machine = topology_.switches[local_switches_.front()].endpoint.address;
   for (const SwitchId id : SelectLocalSwitches(previous.topology(), machine)) {
     const SwitchLabel label = previous.labels().GetLabel(id);
     if (!labels_.FindSwitch(label)) LogChange({.kind = ChangeKind::kPorts, .target = label});

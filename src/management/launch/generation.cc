@@ -92,7 +92,7 @@ std::vector<RemoteRevision> ListRemoteRevisions(const Fabric& fabric, SwitchId i
   const std::optional<FabricView> view = RequestMap(fabric, id);
   if (!view) return {};
   std::vector<RemoteRevision> revisions;
-  std::set<Ipv4Address> machines;
+  std::set<MachineAddress> machines;
   for (const SwitchId other : FindFloodedSwitches(fabric, *view, {id})) {
     if (fabric.IsLocal(other) || !(*view)[other].is_in_map) continue;
     if (machines.insert(fabric.topology().switches[other].endpoint.address).second) {

@@ -11,7 +11,7 @@ namespace suvi {
 struct StartOptions {
   std::filesystem::path run_directory;
   // Selects the switches with this address. Optional if all switches have the same address.
-  std::optional<Ipv4Address> machine;
+  std::optional<MachineAddress> machine;
   // How long the switches may take to become ready; if empty, only their sockets are awaited.
   std::optional<Duration> ready_timeout = std::chrono::seconds(60);
   // Whether to pin switches where they far outnumber the processors; see journal/cpu-pinning.md.

@@ -39,7 +39,7 @@ constexpr int kMinMtu = SizeDiscovery::kMinSize + kUnderlayHeaderSize;
 
 // Without a usable route, it warns and returns the largest MTU: the route may return, and the link
 // then finds its own size.
-uint32_t GetRouteMtu(Ipv4Address source, Endpoint destination) {
+uint32_t GetRouteMtu(MachineAddress source, Endpoint destination) {
   const FileDescriptor udp_socket(
       CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
   sockaddr_in address = ToSocketAddress({source, 0});
@@ -63,14 +63,14 @@ uint32_t GetRouteMtu(Ipv4Address source, Endpoint destination) {
 }  // namespace
 
 std::vector<SwitchId> SelectLocalSwitches(const Topology& topology,
-                                          std::optional<Ipv4Address> machine) {
-  const std::vector<Ipv4Address> machines = ListMachines(topology);
+                                          std::optional<MachineAddress> machine) {
+  const std::vector<MachineAddress> machines = ListMachines(topology);
   if (!machine && machines.size() > 1) {
     throw InputError(
         fmt::format("the topology spans {} machines; name this one, as in --machine {}",
                     machines.size(), FormatIpv4Address(machines.front())));
   }
-  const Ipv4Address address = machine.value_or(machines.front());
+  const MachineAddress address = machine.value_or(machines.front());
   std::vector<SwitchId> switches;
   for (size_t id = 0; id < topology.switches.size(); ++id) {
     if (topology.switches[id].endpoint.address == address) switches.push_back(id);
@@ -124,7 +124,7 @@ void RequireFreeEndpoint(const SwitchConfig& config) {
 
 uint32_t GetRouteMtu(const Topology& topology, std::span<const SwitchId> switches) {
   uint32_t mtu = kLoopbackMtu;
-  std::set<Ipv4Address> visited_addresses;
+  std::set<MachineAddress> visited_addresses;
   for (const SwitchId id : switches) {
     const TopologySwitch& node = topology.switches[id];
     for (size_t port = 0; port < node.links.size(); ++port) {

@@ -12,7 +12,7 @@ namespace suvi {
 // Returns the switches with the address `machine`. Throws InputError if there is none, or if
 // `machine` is empty and the topology has several addresses.
 std::vector<SwitchId> SelectLocalSwitches(const Topology& topology,
-                                          std::optional<Ipv4Address> machine);
+                                          std::optional<MachineAddress> machine);
 
 // Both return the most descriptors that a switch keeps open. The second counts only `taps` devices.
 size_t CountSwitchDescriptors(const TopologySwitch& node, size_t tap_port_count);

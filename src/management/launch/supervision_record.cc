@@ -40,7 +40,7 @@ bool IsUnused(const Fabric& fabric) {
 
 }  // namespace
 
-SupervisionRecord::SupervisionRecord(const Topology& file, std::optional<Ipv4Address> machine)
+SupervisionRecord::SupervisionRecord(const Topology& file, std::optional<MachineAddress> machine)
     : topology_json_(FormatTopologyJson(file)),
       address_(file.switches[SelectLocalSwitches(file, machine).front()].endpoint.address),
       key_(ComputeFabricKeys(file).front()) {}

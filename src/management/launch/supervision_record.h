@@ -9,7 +9,7 @@ namespace suvi {
 class SupervisionRecord {
  public:
   // `file` is the topology that `suvi up` has read.
-  SupervisionRecord(const Topology& file, std::optional<Ipv4Address> machine);
+  SupervisionRecord(const Topology& file, std::optional<MachineAddress> machine);
   // If that file or its key is unusable. It differs from every fabric's, and allows no Create.
   SupervisionRecord() = default;
 
@@ -28,7 +28,7 @@ class SupervisionRecord {
   bool TryLock(const std::filesystem::path& path);
 
   std::string topology_json_;
-  Ipv4Address address_ = 0;
+  MachineAddress address_ = 0;
   FabricKey key_{};
   FileDescriptor record_;
 };

@@ -9,19 +9,19 @@
 namespace suvi {
 namespace {
 
-std::map<Ipv4Address, size_t> CountPorts(const Topology& topology) {
-  std::map<Ipv4Address, size_t> port_counts;
+std::map<MachineAddress, size_t> CountPorts(const Topology& topology) {
+  std::map<MachineAddress, size_t> port_counts;
   for (const TopologySwitch& entry : topology.switches)
     port_counts[entry.endpoint.address] += entry.port_count();
   return port_counts;
 }
 
-void RequireListedMachine(const Topology& topology, Ipv4Address machine) {
+void RequireListedMachine(const Topology& topology, MachineAddress machine) {
   if (CountPorts(topology).contains(machine)) return;
   throw InputError(fmt::format("the file has no switch on {}", FormatIpv4Address(machine)));
 }
 
-void RequireNewMachine(const Topology& topology, Ipv4Address machine) {
+void RequireNewMachine(const Topology& topology, MachineAddress machine) {
   if (CountPorts(topology).contains(machine))
     throw InputError(
         fmt::format("the file already has switches on {}", FormatIpv4Address(machine)));
@@ -32,7 +32,7 @@ void RequireNewMachine(const Topology& topology, Ipv4Address machine) {
 }
 
 // The switch takes the UDP port after the machine's highest, or else the fabric's lowest.
-void MoveSwitch(Topology& topology, SwitchId id, Ipv4Address machine) {
+void MoveSwitch(Topology& topology, SwitchId id, MachineAddress machine) {
   size_t port = UINT16_MAX;
   for (const TopologySwitch& entry : topology.switches)
     port = std::min<size_t>(port, entry.endpoint.port);
@@ -44,8 +44,8 @@ void MoveSwitch(Topology& topology, SwitchId id, Ipv4Address machine) {
 }
 
 // Whether the failure of `machine`, once it also has `ids`, would leave the other racks joined.
-bool CanFailWith(Topology& topology, std::span<const SwitchId> ids, Ipv4Address machine) {
-  const Ipv4Address previous = topology.switches[ids.front()].endpoint.address;
+bool CanFailWith(Topology& topology, std::span<const SwitchId> ids, MachineAddress machine) {
+  const MachineAddress previous = topology.switches[ids.front()].endpoint.address;
   for (const SwitchId id : ids) topology.switches[id].endpoint.address = machine;
   const bool can_fail = AreRacksConnectedWithout(topology, machine);
   for (const SwitchId id : ids) topology.switches[id].endpoint.address = previous;
@@ -66,7 +66,7 @@ std::vector<SwitchId> ListMovableSwitches(const Topology& topology) {
 
 }  // namespace
 
-void ReplaceMachine(Topology& topology, Ipv4Address machine, Ipv4Address spare) {
+void ReplaceMachine(Topology& topology, MachineAddress machine, MachineAddress spare) {
   RequireListedMachine(topology, machine);
   RequireNewMachine(topology, spare);
   for (TopologySwitch& entry : topology.switches) {
@@ -74,10 +74,10 @@ void ReplaceMachine(Topology& topology, Ipv4Address machine, Ipv4Address spare) 
   }
 }
 
-void AddMachine(Topology& topology, Ipv4Address machine) {
+void AddMachine(Topology& topology, MachineAddress machine) {
   RequireNewMachine(topology, machine);
   std::vector<SwitchId> candidates = ListMovableSwitches(topology);
-  std::map<Ipv4Address, size_t> port_counts = CountPorts(topology);
+  std::map<MachineAddress, size_t> port_counts = CountPorts(topology);
   // What the switch's machine would keep.
   const auto count_other_ports = [&](SwitchId id) {
     return port_counts[topology.switches[id].endpoint.address] - topology.switches[id].port_count();
@@ -100,19 +100,19 @@ void AddMachine(Topology& topology, Ipv4Address machine) {
       FormatIpv4Address(machine)));
 }
 
-void RemoveMachines(Topology& topology, const std::vector<Ipv4Address>& machines) {
-  for (const Ipv4Address machine : machines) RequireListedMachine(topology, machine);
-  const auto is_removed = [&](Ipv4Address machine) {
+void RemoveMachines(Topology& topology, const std::vector<MachineAddress>& machines) {
+  for (const MachineAddress machine : machines) RequireListedMachine(topology, machine);
+  const auto is_removed = [&](MachineAddress machine) {
     return std::ranges::count(machines, machine) > 0;
   };
-  std::map<std::pair<uint32_t, Ipv4Address>, std::vector<SwitchId>> groups;
+  std::map<std::pair<uint32_t, MachineAddress>, std::vector<SwitchId>> groups;
   for (size_t id = 0; id < topology.switches.size(); ++id) {
     const TopologySwitch& entry = topology.switches[id];
     if (is_removed(entry.endpoint.address))
       groups[{entry.placement_group, entry.endpoint.address}].push_back(id);
   }
   for (const auto& [key, ids] : groups) {
-    std::vector<std::tuple<bool, size_t, Ipv4Address>> ranks;
+    std::vector<std::tuple<bool, size_t, MachineAddress>> ranks;
     for (const auto& [other, port_count] : CountPorts(topology)) {
       if (!is_removed(other))
         ranks.emplace_back(!CanFailWith(topology, ids, other), port_count, other);

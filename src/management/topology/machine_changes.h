@@ -7,15 +7,15 @@
 namespace suvi {
 
 // Moves all switches of `machine` to `spare`, which has none, on the same UDP ports.
-void ReplaceMachine(Topology& topology, Ipv4Address machine, Ipv4Address spare);
+void ReplaceMachine(Topology& topology, MachineAddress machine, MachineAddress spare);
 
 // Moves switches without hosts from the busiest machines to `machine`, which has none, for as long
 // as that evens out their port counts, and at least one. It splits a placement group only if all
 // such switches have one.
-void AddMachine(Topology& topology, Ipv4Address machine);
+void AddMachine(Topology& topology, MachineAddress machine);
 
 // Moves each placement group of `machines` to the other machine with the fewest ports, of those
 // whose failure would then separate no other racks.
-void RemoveMachines(Topology& topology, const std::vector<Ipv4Address>& machines);
+void RemoveMachines(Topology& topology, const std::vector<MachineAddress>& machines);
 
 }  // namespace suvi

@@ -35,7 +35,7 @@ std::vector<Group> CollectGroups(Topology& topology) {
 }
 
 // Longest-processing-time scheduling: each group goes to the machine with the fewest ports so far.
-void PlaceWholeGroups(std::span<const Group> groups, std::span<const Ipv4Address> machines) {
+void PlaceWholeGroups(std::span<const Group> groups, std::span<const MachineAddress> machines) {
   std::vector<size_t> port_counts(machines.size());
   for (const Group& group : groups) {
     const auto lightest = std::min_element(port_counts.begin(), port_counts.end());
@@ -47,7 +47,7 @@ void PlaceWholeGroups(std::span<const Group> groups, std::span<const Ipv4Address
 }
 
 // Cuts the sequence of groups into runs of about `port_share` ports, one for each machine.
-void PlaceConsecutiveRuns(std::span<const Group> groups, std::span<const Ipv4Address> machines,
+void PlaceConsecutiveRuns(std::span<const Group> groups, std::span<const MachineAddress> machines,
                           size_t switch_count, double port_share) {
   size_t machine = 0;
   size_t placed_count = 0;
@@ -85,7 +85,7 @@ std::vector<size_t> TakeComponent(const Topology& topology, size_t first,
 }
 
 // Assigns the groups of one switch without hosts in round robin.
-void SpreadSpines(Topology& topology, std::span<const Ipv4Address> machines) {
+void SpreadSpines(Topology& topology, std::span<const MachineAddress> machines) {
   size_t spine_count = 0;
   for (const Group& group : CollectGroups(topology)) {
     if (group.switches.size() > 1 || !group.switches.front()->host_ports.empty()) continue;
@@ -95,8 +95,8 @@ void SpreadSpines(Topology& topology, std::span<const Ipv4Address> machines) {
 
 // Puts the even planes on the even machines and the odd planes on the odd ones, so that a machine's
 // failure leaves half of the planes whole. Each switch goes to the machine with the fewest ports.
-void SeparatePlanes(Topology& topology, std::span<const Ipv4Address> machines) {
-  std::map<Ipv4Address, size_t> port_counts;
+void SeparatePlanes(Topology& topology, std::span<const MachineAddress> machines) {
+  std::map<MachineAddress, size_t> port_counts;
   std::vector<bool> is_unplaced(topology.switches.size(), true);
   for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
     port_counts[topology.switches[rack].endpoint.address] += topology.switches[rack].port_count();
@@ -106,7 +106,7 @@ void SeparatePlanes(Topology& topology, std::span<const Ipv4Address> machines) {
   for (size_t first = 0; first < is_unplaced.size(); ++first) {
     if (!is_unplaced[first]) continue;
     for (const size_t id : TakeComponent(topology, first, is_unplaced)) {
-      Ipv4Address lightest = machines[plane_count % 2];
+      MachineAddress lightest = machines[plane_count % 2];
       for (size_t index = plane_count % 2; index < machines.size(); index += 2) {
         if (port_counts[machines[index]] < port_counts[lightest]) lightest = machines[index];
       }
@@ -119,7 +119,7 @@ void SeparatePlanes(Topology& topology, std::span<const Ipv4Address> machines) {
 
 }  // namespace
 
-bool AreRacksConnectedWithout(const Topology& topology, Ipv4Address machine) {
+bool AreRacksConnectedWithout(const Topology& topology, MachineAddress machine) {
   std::vector<bool> is_member;
   is_member.reserve(topology.switches.size());
   for (const TopologySwitch& entry : topology.switches) {
@@ -134,16 +134,17 @@ bool AreRacksConnectedWithout(const Topology& topology, Ipv4Address machine) {
   return component_count <= 1;
 }
 
-std::vector<Ipv4Address> ListSeparatingMachines(const Topology& topology) {
-  std::vector<Ipv4Address> machines = ListMachines(topology);
-  std::erase_if(machines,
-                [&](Ipv4Address machine) { return AreRacksConnectedWithout(topology, machine); });
+std::vector<MachineAddress> ListSeparatingMachines(const Topology& topology) {
+  std::vector<MachineAddress> machines = ListMachines(topology);
+  std::erase_if(machines, [&](MachineAddress machine) {
+    return AreRacksConnectedWithout(topology, machine);
+  });
   return machines;
 }
 
 void AvoidSeparatingMachines(Topology& topology) {
   if (ListSeparatingMachines(topology).empty()) return;
-  const std::vector<Ipv4Address> machines = ListMachines(topology);
+  const std::vector<MachineAddress> machines = ListMachines(topology);
   for (const auto move_switches : {SpreadSpines, SeparatePlanes}) {
     Topology candidate = topology;
     move_switches(candidate, machines);
@@ -154,7 +155,8 @@ void AvoidSeparatingMachines(Topology& topology) {
   }
 }
 
-void PlaceSwitches(Topology& topology, std::span<const Ipv4Address> machines, uint16_t base_port) {
+void PlaceSwitches(Topology& topology, std::span<const MachineAddress> machines,
+                   uint16_t base_port) {
   if (machines.empty()) throw InputError("the list of machines is empty");
   const std::vector<Group> groups = CollectGroups(topology);
   const double port_share =
@@ -175,7 +177,7 @@ void PlaceSwitches(Topology& topology, std::span<const Ipv4Address> machines, ui
 }
 
 void AssignUdpPorts(Topology& topology, uint16_t base_port) {
-  std::map<Ipv4Address, size_t> switch_counts;
+  std::map<MachineAddress, size_t> switch_counts;
   for (TopologySwitch& entry : topology.switches) {
     const size_t port = base_port + switch_counts[entry.endpoint.address]++;
     if (port > UINT16_MAX) {
@@ -186,8 +188,8 @@ void AssignUdpPorts(Topology& topology, uint16_t base_port) {
   }
 }
 
-Ipv4Address ParseMachineAddress(std::string_view text) {
-  const Ipv4Address address = ParseIpv4Address(text);
+MachineAddress ParseMachineAddress(std::string_view text) {
+  const MachineAddress address = ParseIpv4Address(text);
   if (IsUnicast(address)) return address;
   throw InputError(fmt::format("expected a machine's own unicast address, got {}", Quote(text)));
 }

@@ -204,7 +204,7 @@ class Assignment {
 }  // namespace
 
 void BalancePlacement(Topology& topology, double cores_per_machine) {
-  const std::vector<Ipv4Address> addresses = ListMachines(topology);
+  const std::vector<MachineAddress> addresses = ListMachines(topology);
   const auto build_candidate = [&](size_t min_unit_count) {
     const Assignment assignment(topology, addresses.size(), cores_per_machine, min_unit_count);
     Topology candidate = topology;

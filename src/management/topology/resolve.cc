@@ -64,7 +64,7 @@ Duration RoundToTwoDigits(double seconds) {
 }
 
 // All loopback addresses belong to one machine.
-Ipv4Address GetMachine(const TopologySwitch& entry) {
+MachineAddress GetMachine(const TopologySwitch& entry) {
   return IsLoopback(entry.endpoint.address) ? kLoopbackAddress : entry.endpoint.address;
 }
 
@@ -75,7 +75,7 @@ bool IsDistributed(const Topology& topology) {
 
 // A link to another machine counts as `remote_link_weight` ports.
 double CountPortsOfBusiestMachine(const Topology& topology, double remote_link_weight) {
-  std::map<Ipv4Address, double> port_counts;
+  std::map<MachineAddress, double> port_counts;
   double largest_count = 0;
   for (size_t id = 0; id < topology.switches.size(); ++id) {
     const TopologySwitch& entry = topology.switches[id];
@@ -167,7 +167,7 @@ void AssignSendGroups(const Topology& topology, std::vector<SwitchConfig>& confi
 }
 
 void AssignPlacements(const Topology& topology, std::vector<SwitchConfig>& configs) {
-  std::vector<Ipv4Address> rack_machines;
+  std::vector<MachineAddress> rack_machines;
   std::vector<SwitchMove> moves;
   for (const SwitchConfig& config : configs) {
     if (config.is_tor()) rack_machines.push_back(config.endpoint.address);

@@ -211,8 +211,8 @@ std::vector<HostIndex> ListRackHosts(const AddressPlan& addresses, RackId rack) 
   return hosts;
 }
 
-std::vector<Ipv4Address> ListMachines(const Topology& topology) {
-  std::set<Ipv4Address> machines;
+std::vector<MachineAddress> ListMachines(const Topology& topology) {
+  std::set<MachineAddress> machines;
   for (const TopologySwitch& entry : topology.switches) machines.insert(entry.endpoint.address);
   return {machines.begin(), machines.end()};
 }

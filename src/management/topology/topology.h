@@ -77,7 +77,7 @@ struct Topology {
 };
 
 inline constexpr uint16_t kDefaultBasePort = 11000;
-inline constexpr Ipv4Address kLoopbackAddress = 0x7f000001;
+inline constexpr MachineAddress kLoopbackAddress = 0x7f000001;
 inline constexpr Duration kDefaultLinkDelay = std::chrono::microseconds(100);
 
 // Accepts any prefix length.
@@ -115,7 +115,7 @@ std::vector<RackId> ListHostRacks(const Topology& topology);
 // By HostPortIndex.
 std::vector<HostIndex> ListRackHosts(const AddressPlan& addresses, RackId rack);
 // Returns the distinct addresses of the switches, in ascending order.
-std::vector<Ipv4Address> ListMachines(const Topology& topology);
+std::vector<MachineAddress> ListMachines(const Topology& topology);
 bool IsOnLoopback(const Topology& topology);
 
 }  // namespace suvi

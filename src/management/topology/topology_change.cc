@@ -102,11 +102,11 @@ void FillEmptyMachines(const Topology& running, const SwitchMatches& matches, To
     std::vector<TopologySwitch*> switches;
     size_t port_count = 0;
   };
-  std::map<Ipv4Address, size_t> port_counts;
-  std::map<std::pair<Ipv4Address, uint32_t>, NewGroup> groups;
+  std::map<MachineAddress, size_t> port_counts;
+  std::map<std::pair<MachineAddress, uint32_t>, NewGroup> groups;
   for (size_t id = 0; id < matches.size(); ++id) {
     TopologySwitch& entry = target.switches[id];
-    const Ipv4Address machine =
+    const MachineAddress machine =
         (matches[id] ? running.switches[*matches[id]] : entry).endpoint.address;
     port_counts[machine] += entry.port_count();
     if (matches[id]) continue;
@@ -114,7 +114,7 @@ void FillEmptyMachines(const Topology& running, const SwitchMatches& matches, To
     group.switches.push_back(&entry);
     group.port_count += entry.port_count();
   }
-  for (const Ipv4Address machine : ListMachines(target)) {
+  for (const MachineAddress machine : ListMachines(target)) {
     if (port_counts[machine] > 0) continue;
     for (auto& [key, group] : groups) {
       if (port_counts[machine] + group.port_count >= port_counts[key.first]) continue;
@@ -128,7 +128,7 @@ void FillEmptyMachines(const Topology& running, const SwitchMatches& matches, To
 
 // A new switch takes the port that the file gives it, or else the one after its machine's highest.
 void AssignNewPorts(const Topology& running, const SwitchMatches& matches, Topology& target) {
-  std::map<Ipv4Address, std::set<uint16_t>> used_ports;
+  std::map<MachineAddress, std::set<uint16_t>> used_ports;
   for (const TopologySwitch& entry : running.switches) {
     used_ports[entry.endpoint.address].insert(entry.endpoint.port);
   }
@@ -152,10 +152,10 @@ void AssignNewPorts(const Topology& running, const SwitchMatches& matches, Topol
 // switches of `running`.
 SwitchMatches ExcludeMovedSwitches(const Topology& running, const Topology& previous_file,
                                    const Topology& file, SwitchMatches matches) {
-  const std::vector<Ipv4Address> machines = ListMachines(file);
+  const std::vector<MachineAddress> machines = ListMachines(file);
   for (size_t id = 0; id < matches.size(); ++id) {
-    const Ipv4Address machine = file.switches[id].endpoint.address;
-    const Ipv4Address running_machine = running.switches[matches[id].value()].endpoint.address;
+    const MachineAddress machine = file.switches[id].endpoint.address;
+    const MachineAddress running_machine = running.switches[matches[id].value()].endpoint.address;
     if (machine != running_machine &&
         (machine != previous_file.switches[*matches[id]].endpoint.address ||
          !std::ranges::binary_search(machines, running_machine))) {

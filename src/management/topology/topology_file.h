@@ -26,9 +26,9 @@ struct ClosFile {
   ClosShape shape;
   Settings settings;
   // Empty for loopback.
-  std::vector<Ipv4Address> machines;
+  std::vector<MachineAddress> machines;
   // Switches that are not named here follow PlaceSwitches.
-  std::map<Ipv4Address, std::vector<std::string>> switches_by_machine;
+  std::map<MachineAddress, std::vector<std::string>> switches_by_machine;
   uint16_t base_port = kDefaultBasePort;
   Ipv4Network network;
   // A path, "none", or empty to omit the key.

@@ -201,9 +201,9 @@ Topology ReadGraph(const YamlMap& root, std::span<const YamlMap> switch_entries)
 
 YamlMap ReadMachineEntry(const YamlValue& item) { return {item, {"address", "switches"}}; }
 
-std::vector<Ipv4Address> ReadMachines(const YamlMap& root) {
-  std::vector<Ipv4Address> machines;
-  std::set<Ipv4Address> listed_machines;
+std::vector<MachineAddress> ReadMachines(const YamlMap& root) {
+  std::vector<MachineAddress> machines;
+  std::set<MachineAddress> listed_machines;
   for (const YamlValue& item : root.GetList("machines")) {
     const YamlValue address = item.is_map() ? ReadMachineEntry(item).Get("address") : item;
     machines.push_back(address.Parse(ParseMachineAddress));
@@ -238,7 +238,7 @@ void ReadPlacement(Topology& topology, const YamlMap& root,
   const auto get_endpoint = [&](std::string_view name) {
     return &topology.switches[names.GetSwitch(name)].endpoint;
   };
-  const std::vector<Ipv4Address> machines = ReadMachines(root);
+  const std::vector<MachineAddress> machines = ReadMachines(root);
   const uint16_t base_port =
       root.ParseOptional("base_port", ParseInteger, 1, UINT16_MAX).value_or(kDefaultBasePort);
 
@@ -254,7 +254,7 @@ void ReadPlacement(Topology& topology, const YamlMap& root,
     }
   }
   for (const YamlMap& entry : switch_entries) {
-    Ipv4Address& address = entry.Get("name").Parse(get_endpoint)->address;
+    MachineAddress& address = entry.Get("name").Parse(get_endpoint)->address;
     address = entry.ParseOptional("machine", ParseMachineAddress).value_or(address);
   }
   root.FindOrSelf("base_port").WithoutKey().Attribute([&] { AssignUdpPorts(topology, base_port); });
@@ -269,7 +269,7 @@ void ReadPlacement(Topology& topology, const YamlMap& root,
 
 void ReadTaps(Topology& topology, const YamlMap& root) {
   const NameIndex names(topology);
-  std::set<std::pair<Ipv4Address, std::string>> devices;
+  std::set<std::pair<MachineAddress, std::string>> devices;
   for (const YamlValue& item : root.GetList("taps")) {
     const YamlMap entry(item, {"host", "device"});
     const TapPort tap{

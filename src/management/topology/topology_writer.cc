@@ -119,7 +119,7 @@ std::string FormatClosFile(const ClosFile& file) {
       shape.rails > 1 ? fmt::format("  rails: {}\n", shape.rails) : "",
       FormatIpv4Network(file.network), file.base_port);
   if (!file.machines.empty()) text += "machines:\n";
-  for (const Ipv4Address machine : file.machines) {
+  for (const MachineAddress machine : file.machines) {
     const auto switches = file.switches_by_machine.find(machine);
     text += switches == file.switches_by_machine.end()
                 ? fmt::format("  - {}\n", FormatIpv4Address(machine))

@@ -17,7 +17,7 @@
 namespace suvi {
 
 Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
-                                 std::optional<Ipv4Address> machine, bool is_forced)
+                                 std::optional<MachineAddress> machine, bool is_forced)
     : transaction_(transaction),
       fabric_(transaction.fabric()),
       change_(
@@ -25,7 +25,7 @@ Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
       keys_(ComputeFabricKeys(change_.target)),
       rollout_(transaction, change_.target, file, keys_, is_forced) {
   const SwitchConfig running = ReadFirstConfig(fabric_);
-  const Ipv4Address address = running.endpoint.address;
+  const MachineAddress address = running.endpoint.address;
   if (machine && *machine != address) {
     throw InputError(fmt::format("--machine is {}, but this fabric runs on {}",
                                  FormatIpv4Address(*machine), FormatIpv4Address(address)));

@@ -10,7 +10,7 @@ class Reconfiguration {
  public:
   // Changes nothing. Throws OperationError, with the reason, if `file` cannot be applied now.
   Reconfiguration(Transaction& transaction, const Topology& file,
-                  std::optional<Ipv4Address> machine, bool is_forced);
+                  std::optional<MachineAddress> machine, bool is_forced);
 
   [[nodiscard]] const TopologyChange& change() const { return change_; }
   // What the machine has after Apply.

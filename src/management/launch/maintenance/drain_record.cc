@@ -71,7 +71,7 @@ bool CanFloodDrain(const Fabric& fabric, const FabricView& view, const std::vect
   const Topology& topology = fabric.topology();
   const std::set<SwitchId> flooded = FindFloodedSwitches(fabric, view, ids);
   if (HasMostRacks(fabric, flooded)) return true;
-  std::set<Ipv4Address> informed_machines;
+  std::set<MachineAddress> informed_machines;
   for (const SwitchId id : flooded)
     informed_machines.insert(topology.switches[id].endpoint.address);
   for (size_t id = 0; id < topology.switches.size(); ++id) {

@@ -214,7 +214,7 @@ void EraseRemovedRacks(const Fabric& fabric, const std::vector<SwitchId>& ids,
   if (!view) return;
   const Topology& topology = fabric.topology();
   // The most hosts in a file of each machine. The entry of an unreachable switch may be outdated.
-  std::map<Ipv4Address, size_t> host_counts;
+  std::map<MachineAddress, size_t> host_counts;
   for (const SwitchId other : FindJoinedSwitches(topology, *view, CarriesMap, ids)) {
     size_t& host_count = host_counts[topology.switches[other].endpoint.address];
     host_count = std::max(host_count, (*view)[other].host_count);

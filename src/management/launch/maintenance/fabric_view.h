@@ -27,7 +27,7 @@ enum class Condition : uint8_t {
 struct SwitchConditions {
   bool is_in_map = false;
   // The machine that the map has for it.
-  Ipv4Address address = 0;
+  MachineAddress address = 0;
   // Rises with each version of its entries.
   uint64_t sequence = 0;
   Condition transit = Condition::kUnknown;

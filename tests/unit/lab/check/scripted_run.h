@@ -382,7 +382,7 @@ class ScriptedRun {
 inline std::vector<RunResult> RunOnMachines(const Topology& topology,
                                             const std::function<void(ScriptedRun&)>& script) {
   std::vector<RunResult> parts;
-  for (const Ipv4Address address : ListMachines(topology)) {
+  for (const MachineAddress address : ListMachines(topology)) {
     const auto is_local = [&](SwitchId id) { return GetMachine(topology, id) == address; };
     const auto is_remote = [&](HostIndex host) {
       return !is_local(GetHostLocation(topology, host).rack);

@@ -24,7 +24,7 @@ class ReportTest : public testing::Test {
   }
 
   // Writes one machine's part of a run with one flow, from machine 1 to machine 2.
-  void WriteMachineResult(Ipv4Address machine) {
+  void WriteMachineResult(MachineAddress machine) {
     ScriptedRun run;
     for (size_t id = 0; id < run.topology.switches.size(); ++id) {
       run.topology.switches[id].endpoint.address = id == 0 ? 1 : 2;

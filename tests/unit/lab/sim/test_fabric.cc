@@ -31,7 +31,7 @@ void ApplyTestSettings(Topology& topology, const std::vector<std::string>& setti
 }
 
 void PlaceOnMachines(Topology& topology, size_t machine_count) {
-  std::vector<Ipv4Address> machines(machine_count);
+  std::vector<MachineAddress> machines(machine_count);
   std::iota(machines.begin(), machines.end(), ParseMachineAddress("192.0.2.1"));
   PlaceSwitches(topology, machines);
 }

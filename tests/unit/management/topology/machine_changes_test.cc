@@ -11,12 +11,12 @@
 namespace suvi {
 namespace {
 
-constexpr Ipv4Address kFirstMachine = 0x0a000001;
-constexpr Ipv4Address kNewMachine = 0x0a010001;
+constexpr MachineAddress kFirstMachine = 0x0a000001;
+constexpr MachineAddress kNewMachine = 0x0a010001;
 
 Topology PlaceClos(std::string_view preset, size_t machine_count) {
   Topology topology = BuildClos(GetPreset(preset));
-  std::vector<Ipv4Address> machines;
+  std::vector<MachineAddress> machines;
   while (machines.size() < machine_count) machines.push_back(kFirstMachine + machines.size());
   PlaceSwitches(topology, machines);
   topology.settings = ResolveSettings(topology, 4);
@@ -34,7 +34,7 @@ std::vector<SwitchId> PlanMoves(const Topology& running, const Topology& next) {
   return ids;
 }
 
-std::vector<SwitchId> ListSwitches(const Topology& topology, Ipv4Address machine) {
+std::vector<SwitchId> ListSwitches(const Topology& topology, MachineAddress machine) {
   std::vector<SwitchId> ids;
   for (size_t id = 0; id < topology.switches.size(); ++id) {
     if (topology.switches[id].endpoint.address == machine) ids.push_back(id);

@@ -11,7 +11,7 @@ namespace suvi {
 namespace {
 
 // Counts the connected components that hold racks after `machine` has failed.
-size_t CountRackComponents(const Topology& topology, Ipv4Address machine) {
+size_t CountRackComponents(const Topology& topology, MachineAddress machine) {
   const auto is_alive = [&](size_t id) {
     return topology.switches[id].endpoint.address != machine;
   };
@@ -33,7 +33,7 @@ size_t CountRackComponents(const Topology& topology, Ipv4Address machine) {
 
 void ExpectNoSeparatingMachine(const Topology& topology, size_t machine_count) {
   EXPECT_EQ(ListMachines(topology).size(), machine_count);
-  for (const Ipv4Address machine : ListMachines(topology)) {
+  for (const MachineAddress machine : ListMachines(topology)) {
     EXPECT_LE(CountRackComponents(topology, machine), 1);
   }
 }
@@ -47,7 +47,7 @@ TEST(MachineFailureTest, NoPlacementOfSeveralPlanesDependsOnOneMachine) {
           SCOPED_TRACE(testing::Message()
                        << shape.pods << " pods, " << shape.aggs_per_pod << " planes of "
                        << shape.spines_per_plane << ", " << machine_count << " machines");
-          std::vector<Ipv4Address> machines(machine_count);
+          std::vector<MachineAddress> machines(machine_count);
           std::iota(machines.begin(), machines.end(), 0x0a000001);
           Topology topology = BuildClos(shape);
           PlaceSwitches(topology, machines);

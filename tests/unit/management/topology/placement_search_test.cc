@@ -19,15 +19,15 @@ using testing::Pair;
 
 Topology BalanceReferenceFabric(size_t machine_count, double cores_per_machine) {
   Topology topology = BuildClos(GetPreset("reference"));
-  std::vector<Ipv4Address> machines(machine_count);
+  std::vector<MachineAddress> machines(machine_count);
   std::iota(machines.begin(), machines.end(), 0x0a000001);
   PlaceSwitches(topology, machines);
   BalancePlacement(topology, cores_per_machine);
   return topology;
 }
 
-std::map<std::set<Ipv4Address>, size_t> CountLinksByMachinePair(const Topology& topology) {
-  std::map<std::set<Ipv4Address>, size_t> link_counts;
+std::map<std::set<MachineAddress>, size_t> CountLinksByMachinePair(const Topology& topology) {
+  std::map<std::set<MachineAddress>, size_t> link_counts;
   for (const TopologyLink& link : topology.links) {
     const std::set pair = {topology.switches[link.switches[0]].endpoint.address,
                            topology.switches[link.switches[1]].endpoint.address};
@@ -43,7 +43,7 @@ TEST(BalancePlacementTest, UsesEveryMachineAndSpreadsPlanesAndSplitPodsEvenly) {
       const Topology topology = BalanceReferenceFabric(machine_count, core_count);
       EXPECT_EQ(ListMachines(topology).size(), std::min<size_t>(machine_count, 832));
       // By plane or pod, and then by machine.
-      std::map<std::string, std::map<Ipv4Address, size_t>> switch_counts;
+      std::map<std::string, std::map<MachineAddress, size_t>> switch_counts;
       for (const TopologySwitch& entry : topology.switches) {
         const std::string group = entry.name.starts_with("spine-")
                                       ? entry.name.substr(0, entry.name.rfind('-'))

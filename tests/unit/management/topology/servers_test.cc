@@ -73,11 +73,11 @@ TEST(ServersTest, RefusesInvalidServers) {
 }
 
 TEST(ServersTest, PlacementKeepsEachServerOnOneMachine) {
-  std::vector<Ipv4Address> machines;
+  std::vector<MachineAddress> machines;
   Topology topology = ParseClos(", rails: 4");
   const auto expect_whole_servers = [&] {
     for (const Server& server : topology.servers) {
-      std::set<Ipv4Address> addresses;
+      std::set<MachineAddress> addresses;
       for (const HostIndex host : server.hosts) {
         addresses.insert(topology.switches[GetHostLocation(topology, host).rack].endpoint.address);
       }

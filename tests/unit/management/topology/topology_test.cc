@@ -18,7 +18,7 @@ using std::chrono::microseconds;
 
 Topology PlaceReferenceFabric(size_t machine_count) {
   Topology topology = BuildClos(GetPreset("reference"));
-  std::vector<Ipv4Address> machines(machine_count);
+  std::vector<MachineAddress> machines(machine_count);
   std::iota(machines.begin(), machines.end(), 0x0a000001);
   PlaceSwitches(topology, machines);
   return topology;
@@ -42,7 +42,7 @@ TEST(ClosTest, EveryHostOf2048RacksHasItsOwnAddress) {
   const Topology topology = BuildClos({64, 32, 4, 4, 8, Rate::FromBitsPerSecond(1e6)});
   const AddressPlan& plan = topology.addresses;
   for (HostIndex host = 0; host < plan.host_count(); ++host) {
-    const Ipv4Address address = plan.GetHostAddress(GetHostLocation(topology, host));
+    const MachineAddress address = plan.GetHostAddress(GetHostLocation(topology, host));
     ASSERT_EQ(address >> 17, Ipv4Network().address >> 17);
     ASSERT_EQ(plan.GetHostIndex(plan.FindHost(address).value()), host);
   }
@@ -57,8 +57,8 @@ TEST(ClosTest, RefusesShapesPastALimit) {
 
 TEST(PlacementTest, KeepsPodsWholeAndSpreadsSpines) {
   const Topology topology = PlaceReferenceFabric(8);
-  std::map<uint32_t, std::set<Ipv4Address>> machines_by_group;
-  std::map<Ipv4Address, int> spine_counts;
+  std::map<uint32_t, std::set<MachineAddress>> machines_by_group;
+  std::map<MachineAddress, int> spine_counts;
   for (const TopologySwitch& entry : topology.switches) {
     machines_by_group[entry.placement_group].insert(entry.endpoint.address);
     if (entry.name.starts_with("spine")) ++spine_counts[entry.endpoint.address];
@@ -70,7 +70,7 @@ TEST(PlacementTest, KeepsPodsWholeAndSpreadsSpines) {
 TEST(PlacementTest, UsesEveryMachineAndBalancesPorts) {
   for (const size_t machine_count : {1, 3, 31, 33, 50, 60, 100, 500, 831, 832, 1000}) {
     const Topology topology = PlaceReferenceFabric(machine_count);
-    std::map<Ipv4Address, double> port_counts;
+    std::map<MachineAddress, double> port_counts;
     for (const TopologySwitch& entry : topology.switches) {
       port_counts[entry.endpoint.address] += static_cast<double>(entry.port_count());
     }
