@@ -36,7 +36,7 @@ std::vector<uint8_t> BuildPacket(ByteReader input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::vector<uint8_t> bytes = BuildPacket(ByteReader({data, size}));
-  const Ipv4Packet packet = Ipv4Packet::Parse(bytes).value();
+  const IpPacket packet = IpPacket::Parse(bytes).value();
   AbortUnless(IsDhcpPacket(packet));
   const std::optional<DhcpRequest> request = DhcpRequest::Parse(packet);
   if (!request || !request->is_supported) return 0;
@@ -45,7 +45,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const DhcpType reply_type = server.ChooseReply(*request);
   if (reply_type == DhcpType::kNone) return 0;
   output.resize(server.WriteReply(*request, reply_type, output.data()));
-  const DhcpRequest reply = DhcpRequest::Parse(Ipv4Packet::Parse(output).value()).value();
+  const DhcpRequest reply = DhcpRequest::Parse(IpPacket::Parse(output).value()).value();
   AbortUnless(!reply.is_supported && reply.type == reply_type &&
               reply.transaction_id == request->transaction_id &&
               reply.client_mac == request->client_mac &&

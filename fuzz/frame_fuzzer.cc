@@ -1,5 +1,5 @@
 // A ToR's handling of arbitrary frames from a host.
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 #include "draining_hosts.h"
 #include "fuzz_support.h"
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/system_time.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/io/socket_calls.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/counter.h"
-#include "base/ids.h"
+#include "base/ip_address.h"
 #include "base/units.h"
 
 namespace suvi {
@@ -15,9 +15,37 @@ struct SourcePermits {
   struct Entry {
     auto operator<=>(const Entry&) const = default;
 
-    Ipv4Address address = 0;
+    IpAddress address;
     uint16_t prefix_length = 0;
     uint16_t port = 0;
+  };
+  // An Entry is too large for one atomic access. A read that overlaps a write returns kNoEntry.
+  class SharedEntry {
+   public:
+    [[nodiscard]] Entry Get() const {
+      const Tag tag = tag_.Get();
+      const IpAddress address = IpAddress::FromHalves(high_.Get(), low_.Get());
+      return tag.write_count == tag_.Get().write_count ? Entry{address, tag.prefix_length, tag.port}
+                                                       : kNoEntry;
+    }
+    void Set(const Entry& entry) {
+      const uint32_t write_count = tag_.Get().write_count;
+      tag_.Set({write_count + 1, kNoEntry.prefix_length, kNoEntry.port});
+      high_.Set(entry.address.high);
+      low_.Set(entry.address.low);
+      tag_.Set({write_count + 2, entry.prefix_length, entry.port});
+    }
+
+   private:
+    struct Tag {
+      uint32_t write_count;
+      uint16_t prefix_length;
+      uint16_t port;
+    };
+
+    SharedValue<Tag> tag_;
+    Counter high_;
+    Counter low_;
   };
   struct InputEnd {
     // The value of step_count for which `offset` holds.
@@ -26,7 +54,7 @@ struct SourcePermits {
   };
 
   // Fills an element of `entries` that is not in use.
-  static constexpr Entry kNoEntry{0, 0, UINT16_MAX};
+  static constexpr Entry kNoEntry{IpAddress(), 0, UINT16_MAX};
 
   [[nodiscard]] bool is_moving() const { return step_count.Get() % 2 != 0; }
   [[nodiscard]] bool HasInputEnd(HostPortIndex port) const {
@@ -40,19 +68,18 @@ struct SourcePermits {
     return std::ranges::any_of(std::span(entries).first(entry_count.Get()),
                                [&](const auto& entry) { return entry.Get().port == port; });
   }
-  [[nodiscard]] bool HasEntry(HostPortIndex port, Ipv4Address source) const {
-    return std::ranges::any_of(
-        std::span(entries).first(entry_count.Get()), [&](const auto& shared_entry) {
-          const Entry entry = shared_entry.Get();
-          return entry.port == port &&
-                 uint64_t{entry.address ^ source} >> (32 - entry.prefix_length) == 0;
-        });
+  [[nodiscard]] bool HasEntry(HostPortIndex port, IpAddress source) const {
+    return std::ranges::any_of(std::span(entries).first(entry_count.Get()), [&](const auto&
+                                                                                    shared_entry) {
+      const Entry entry = shared_entry.Get();
+      return entry.port == port && IpPrefix{entry.address, entry.prefix_length}.Contains(source);
+    });
   }
 
   // Tools write these three. A move increments the first when it begins, and when it ends.
   Counter step_count;
   Counter entry_count;
-  std::array<SharedValue<Entry>, 2 * kMaxHostsPerRack> entries;
+  std::array<SharedEntry, 2 * kMaxHostsPerRack> entries;
   // The switch writes these.
   std::array<InputEnd, kMaxHostsPerRack> input_ends;
 };
@@ -61,27 +88,27 @@ struct SourcePermits {
 // next process of the ToR can accept the outstanding replies.
 struct ReplyRanges {
   struct Range {
-    SharedValue<Ipv4Address> first;
-    SharedValue<Ipv4Address> last;
+    IpAddress first;
+    IpAddress last;
     SharedValue<TimePoint> expiry_time;
   };
 
   // The ranges take turns of one `lifetime`, so each has expired before its next turn.
-  void AddAddress(Ipv4Address address, TimePoint now, Duration lifetime) {
+  void AddAddress(IpAddress address, TimePoint now, Duration lifetime) {
+    auto& ranges = family_ranges[address.is_ipv4() ? 0 : 1];
     Range& range = ranges[static_cast<size_t>(now.time_since_epoch() / lifetime) % ranges.size()];
     const bool is_empty = now >= range.expiry_time.Get();
-    range.first.Set(is_empty ? address : std::min(range.first.Get(), address));
-    range.last.Set(is_empty ? address : std::max(range.last.Get(), address));
+    range.first = is_empty ? address : std::min(range.first, address);
+    range.last = is_empty ? address : std::max(range.last, address);
     range.expiry_time.Set(now + lifetime);
   }
-  [[nodiscard]] bool ContainsAddress(Ipv4Address address, TimePoint now) const {
-    return std::ranges::any_of(ranges, [&](const Range& range) {
-      return now < range.expiry_time.Get() && address >= range.first.Get() &&
-             address <= range.last.Get();
+  [[nodiscard]] bool ContainsAddress(IpAddress address, TimePoint now) const {
+    return std::ranges::any_of(family_ranges[address.is_ipv4() ? 0 : 1], [&](const Range& range) {
+      return now < range.expiry_time.Get() && address >= range.first && address <= range.last;
     });
   }
 
-  std::array<Range, 2> ranges;
+  std::array<std::array<Range, 2>, 2> family_ranges;
 };
 
 }  // namespace suvi

@@ -16,12 +16,12 @@ const std::map<std::string, uint8_t> kProtocols = {
     {"icmp", IPPROTO_ICMP}, {"tcp", IPPROTO_TCP}, {"udp", IPPROTO_UDP}};
 
 // Returns an address that some host owns.
-Ipv4Address ResolveAddress(const Topology& topology, const std::string& name) {
+IpAddress ResolveAddress(const Topology& topology, const std::string& name) {
   if (name.find('.') == std::string::npos) {
     const HostIndex host = NameIndex(topology).GetHost(name);
     return topology.addresses.GetHostAddress(GetHostLocation(topology, host));
   }
-  const Ipv4Address address = ParseIpv4Address(name);
+  const IpAddress address = ParseIpAddress(name);
   if (topology.addresses.FindOwner(address)) return address;
   throw InputError(fmt::format("no host or prefix has the address {}", Quote(name)));
 }

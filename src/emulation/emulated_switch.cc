@@ -136,7 +136,7 @@ ClassSet EmulatedSwitch::GetReadableClasses(HostPortIndex port) const {
   return parts_->core.GetHostPort(port).GetAcceptedClasses();
 }
 
-bool EmulatedSwitch::CanReadFrameFor(HostPortIndex port, Ipv4Address destination,
+bool EmulatedSwitch::CanReadFrameFor(HostPortIndex port, IpAddress destination,
                                      TrafficClass traffic_class) const {
   return parts_->core.GetHostPort(port).CanAcceptFrameFor(destination, traffic_class);
 }
@@ -157,7 +157,7 @@ void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read
   parts_->core.HandleFrame(port, frame, ready_time, packet_count);
 }
 
-size_t EmulatedSwitch::GetMaxRunPacketCount(HostPortIndex port, Ipv4Address destination,
+size_t EmulatedSwitch::GetMaxRunPacketCount(HostPortIndex port, IpAddress destination,
                                             TrafficClass traffic_class) {
   return parts_->core.GetHostPort(port).GetMaxRunPacketCount(destination, traffic_class);
 }

@@ -70,7 +70,7 @@ class EmulatedSwitch {
   // For a port with an input queue for each class: the classes of which it may pass a frame.
   [[nodiscard]] ClassSet GetReadableClasses(HostPortIndex port) const;
   // False while `destination` has its share of the class's ingress buffer. A port need not obey it.
-  [[nodiscard]] bool CanReadFrameFor(HostPortIndex port, Ipv4Address destination,
+  [[nodiscard]] bool CanReadFrameFor(HostPortIndex port, IpAddress destination,
                                      TrafficClass traffic_class = kDefaultClass) const;
   // Takes one Ethernet frame, without its length. The port must be readable. `read_time` must not
   // precede the host's write. After a kill, the port's rx_frames shows whether it was taken.
@@ -78,7 +78,7 @@ class EmulatedSwitch {
   void HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time, bool is_stale = false,
                    size_t packet_count = 1);
   // The packets that a new run of the flow may have; see HostPort::GetMaxRunPacketCount.
-  size_t GetMaxRunPacketCount(HostPortIndex port, Ipv4Address destination,
+  size_t GetMaxRunPacketCount(HostPortIndex port, IpAddress destination,
                               TrafficClass traffic_class);
   // HandleFrame takes a run, with its `packet_count`, only after this has returned true.
   bool ReserveRunSlot();

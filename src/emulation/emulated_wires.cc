@@ -1,6 +1,6 @@
 #include "emulation/emulated_wires.h"
 
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 #include "core/wire/probe_record.h"
 
 namespace suvi {
@@ -114,7 +114,7 @@ void EmulatedWires::SampleHeader(const Packet& packet, RoutedRecord record) {
                       .visited_count = static_cast<uint8_t>(count),
                       .traffic_class = record.traffic_class(),
                       .byte_count = static_cast<uint32_t>(data->ip_packet.size())};
-  if (const auto ip_packet = count == 1 ? Ipv4Packet::Parse(data->ip_packet) : std::nullopt)
+  if (const auto ip_packet = count == 1 ? IpPacket::Parse(data->ip_packet) : std::nullopt)
     sample.flow = GetFlowKey(*ip_packet);
   for (size_t index = 0; index < sample.visited_count; ++index) {
     sample.visited[index] = record.GetVisited(index == 0 ? 0 : index + sample.omitted_count);

@@ -1,6 +1,6 @@
 #include "emulation/wire_timing.h"
 
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 #include "emulation/ideal_driver.h"
 
 namespace suvi {

@@ -1,5 +1,7 @@
 #include "core/config/class_plan.h"
 
+#include <netinet/in.h>
+
 #include <map>
 
 #include "core/config/values.h"
@@ -30,19 +32,17 @@ std::map<std::string, uint8_t> ListDscpNames() {
 }  // namespace
 
 bool ClassRule::Matches(const FlowKey& key) const {
-  const auto matches_end = [&](Ipv4Address address, uint16_t port) {
+  const auto matches_end = [&](IpAddress address, uint16_t port) {
     return IsEmptyOrContains(ports, port) && IsEmptyOrContains(addresses, address);
   };
-  return (protocol == 0 || protocol == key.protocol) &&
+  return (protocol == 0 || protocol == key.protocol ||
+          (protocol == IPPROTO_ICMP && key.protocol == IPPROTO_ICMPV6)) &&
          (matches_end(key.destination, key.destination_port) ||
           matches_end(key.source, key.source_port));
 }
 
 TrafficClass ClassPlan::ClassifyFrame(Bytes frame) const {
-  if (frame.size() < kEthernetHeaderSize || LoadInteger<uint16_t>(&frame[12]) != kIpv4EtherType) {
-    return kControlClass;
-  }
-  const std::optional<Ipv4Packet> packet = Ipv4Packet::Parse(frame.subspan(kEthernetHeaderSize));
+  const std::optional<IpPacket> packet = ParseIpFrame(frame);
   return packet ? Classify(*packet) : kControlClass;
 }
 

@@ -18,8 +18,8 @@ template <typename Value>
 struct ValueRange {
   auto operator<=>(const ValueRange&) const = default;
 
-  Value first = 0;
-  Value last = 0;
+  Value first{};
+  Value last{};
 };
 
 // Matches a packet if its source or its destination has one of `addresses` and one of `ports`, so
@@ -30,9 +30,9 @@ struct ClassRule {
   [[nodiscard]] bool Matches(const FlowKey& key) const;
 
   TrafficClass traffic_class = kDefaultClass;
-  // Zero matches any protocol.
+  // Zero matches any protocol, and ICMP matches ICMPv6 too.
   uint8_t protocol = 0;
-  std::vector<ValueRange<Ipv4Address>> addresses;
+  std::vector<ValueRange<IpAddress>> addresses;
   // None holds port 0. So a rule with ports matches no fragment, not even the first, and all
   // fragments of a datagram share a class.
   std::vector<ValueRange<uint16_t>> ports;
@@ -59,10 +59,10 @@ struct ClassPlan {
     }
     return dscp_classes[dscp];
   }
-  [[nodiscard]] TrafficClass Classify(Ipv4Packet packet) const {
+  [[nodiscard]] TrafficClass Classify(IpPacket packet) const {
     return Classify(packet.dscp(), rules.empty() ? FlowKey() : GetFlowKey(packet));
   }
-  // An Ethernet frame without a valid IPv4 packet, such as ARP, is in the control class.
+  // A frame in which ParseIpFrame finds no packet, such as ARP, is in the control class.
   [[nodiscard]] TrafficClass ClassifyFrame(Bytes frame) const;
 
   std::array<TrafficClass, kDscpCount> dscp_classes = GetDefaultDscpClasses();

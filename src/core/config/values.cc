@@ -235,6 +235,40 @@ std::string FormatIpv4Address(Ipv4Address address) {
                      address & 0xff);
 }
 
+IpAddress ParseIpAddress(std::string_view text) {
+  if (text.find(':') == std::string_view::npos) return ParseIpv4Address(text);
+  std::array<uint64_t, 2> halves{};
+  const bool is_valid = inet_pton(AF_INET6, std::string(Trim(text)).c_str(), halves.data()) == 1;
+  const IpAddress address = IpAddress::FromHalves(be64toh(halves[0]), be64toh(halves[1]));
+  if (!is_valid || address.is_ipv4()) ThrowBadValue(text, "an IPv6 address, such as fd00::2");
+  return address;
+}
+
+std::string FormatIpAddress(IpAddress address) {
+  if (address.is_ipv4()) return FormatIpv4Address(address.ipv4());
+  const std::array<uint64_t, 2> halves = {htobe64(address.high), htobe64(address.low)};
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  return inet_ntop(AF_INET6, halves.data(), text.data(), text.size());
+}
+
+IpPrefix ParseIpPrefix(std::string_view text) {
+  const size_t slash = text.find('/');
+  if (slash == std::string_view::npos) {
+    ThrowBadValue(text, text.find(':') == std::string_view::npos ? "a network such as 10.0.0.0/8"
+                                                                 : "a network such as fd00::/48");
+  }
+  const IpAddress address = ParseIpAddress(text.substr(0, slash));
+  const int length = static_cast<int>(ParseInteger(text.substr(slash + 1), 0, address.bit_count()));
+  if (address.GetFirstOfPrefix(length) != address) {
+    throw InputError(fmt::format("{} has bits set beyond its prefix", Quote(text)));
+  }
+  return {address, length};
+}
+
+std::string FormatIpPrefix(IpPrefix prefix) {
+  return fmt::format("{}/{}", FormatIpAddress(prefix.address), prefix.length);
+}
+
 std::string FormatEndpoint(Endpoint endpoint) {
   return fmt::format("{}:{}", FormatIpv4Address(endpoint.address), endpoint.port);
 }

@@ -51,6 +51,12 @@ std::string FormatSize(uint64_t byte_count);
 
 Ipv4Address ParseIpv4Address(std::string_view text);
 std::string FormatIpv4Address(Ipv4Address address);
+// These take either family. IPv6 is written as in RFC 5952.
+IpAddress ParseIpAddress(std::string_view text);
+std::string FormatIpAddress(IpAddress address);
+// Accepts any prefix length.
+IpPrefix ParseIpPrefix(std::string_view text);
+std::string FormatIpPrefix(IpPrefix prefix);
 std::string FormatEndpoint(Endpoint endpoint);
 std::string FormatMacAddress(const MacAddress& address);
 

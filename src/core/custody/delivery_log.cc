@@ -3,7 +3,7 @@
 #include "base/errors.h"
 #include "base/prefetch.h"
 #include "core/custody/custody_checksum.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 
 namespace suvi {
 namespace {

@@ -81,18 +81,18 @@ void WriteZeros(ByteWriter& writer, size_t count) {
 
 }  // namespace
 
-bool IsDhcpPacket(Ipv4Packet packet) {
+bool IsDhcpPacket(IpPacket packet) {
   return packet.protocol() == IPPROTO_UDP && !packet.is_fragment() &&
          packet.payload().size() >= kUdpHeaderSize &&
          LoadInteger<uint16_t>(&packet.payload()[2]) == kServerPort;
 }
 
-std::optional<DhcpRequest> DhcpRequest::Parse(Ipv4Packet packet) {
+std::optional<DhcpRequest> DhcpRequest::Parse(IpPacket packet) {
   const size_t udp_size = LoadInteger<uint16_t>(&packet.payload()[4]);
   if (udp_size < kUdpHeaderSize || udp_size > packet.payload().size()) return std::nullopt;
   const Bytes datagram = packet.payload().first(udp_size);
   if (LoadInteger<uint16_t>(&datagram[6]) != 0 &&
-      ComputeUdpChecksum(packet.source(), packet.destination(), datagram) != 0) {
+      ComputeUdpChecksum(packet.source().ipv4(), packet.destination().ipv4(), datagram) != 0) {
     return std::nullopt;
   }
   ByteReader reader(datagram.subspan(kUdpHeaderSize));

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "core/config/address_plan.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 
 namespace suvi {
 
@@ -23,11 +23,11 @@ enum class DhcpType : uint8_t {
 };
 
 // Whether `packet` is a whole UDP datagram for the server's port.
-bool IsDhcpPacket(Ipv4Packet packet);
+bool IsDhcpPacket(IpPacket packet);
 
 struct DhcpRequest {
   // `packet` must satisfy IsDhcpPacket. Returns nothing for a wrong length, checksum or option.
-  static std::optional<DhcpRequest> Parse(Ipv4Packet packet);
+  static std::optional<DhcpRequest> Parse(IpPacket packet);
 
   // It comes from a DHCP client on Ethernet, through no relay.
   bool is_supported = false;

@@ -32,13 +32,13 @@ size_t WriteArp(uint16_t operation, Bytes sender_mac, Ipv4Address sender, Bytes 
   return writer.size();
 }
 
-bool IsIcmp(Ipv4Packet packet, uint8_t type) {
+bool IsIcmp(IpPacket packet, uint8_t type) {
   return packet.protocol() == IPPROTO_ICMP && packet.payload().size() >= kIcmpHeaderSize &&
          packet.payload()[0] == type;
 }
 
 // Returns the token of a message of `suvi ping` with the ICMP type `type`.
-std::optional<uint64_t> ParsePingMessage(Ipv4Packet packet, uint8_t type) {
+std::optional<uint64_t> ParsePingMessage(IpPacket packet, uint8_t type) {
   if (!IsIcmp(packet, type) || packet.is_fragment() ||
       packet.payload().size() != kPingMessageSize) {
     return std::nullopt;
@@ -49,11 +49,12 @@ std::optional<uint64_t> ParsePingMessage(Ipv4Packet packet, uint8_t type) {
 }
 
 // RFC 1812, section 4.3.2.7.
-bool MayCauseIcmpError(Ipv4Packet packet, Ipv4Address subnet_broadcast) {
+bool MayCauseIcmpError(IpPacket packet, Ipv4Address subnet_broadcast) {
   const auto is_single_host = [&](Ipv4Address address) {
     return address != INADDR_ANY && address != subnet_broadcast && address < INADDR_UNSPEC_GROUP;
   };
-  const bool is_unicast = is_single_host(packet.destination()) && is_single_host(packet.source());
+  const bool is_unicast =
+      is_single_host(packet.destination().ipv4()) && is_single_host(packet.source().ipv4());
   const bool may_be_error = packet.protocol() == IPPROTO_ICMP && !IsIcmp(packet, ICMP_ECHO) &&
                             !IsIcmp(packet, ICMP_ECHOREPLY);
   return is_unicast && !packet.is_later_fragment() && !may_be_error;
@@ -87,7 +88,7 @@ size_t Gateway::WriteArpRequest(uint8_t* output) const {
   return WriteArp(kArpRequest, mac_, address_, MacAddress{}, host_address_, output);
 }
 
-size_t Gateway::WriteEchoReply(Ipv4Packet request, uint8_t* output) const {
+size_t Gateway::WriteEchoReply(IpPacket request, uint8_t* output) const {
   const Bytes message = request.payload();
   if (request.is_fragment() || request.bytes().size() > host_mtu_ || !IsIcmp(request, ICMP_ECHO) ||
       ComputeChecksum(message) != 0) {
@@ -95,7 +96,7 @@ size_t Gateway::WriteEchoReply(Ipv4Packet request, uint8_t* output) const {
   }
   std::copy(message.begin(), message.end(), output + kMinIpv4HeaderSize);
   output[kMinIpv4HeaderSize] = ICMP_ECHOREPLY;
-  return FinishIcmpPacket(address_, request.source(), message.size(), output);
+  return FinishIcmpPacket(address_, request.source().ipv4(), message.size(), output);
 }
 
 size_t Gateway::WritePingRequest(Ipv4Address source, uint64_t token, uint8_t* output) const {
@@ -106,15 +107,15 @@ size_t Gateway::WritePingRequest(Ipv4Address source, uint64_t token, uint8_t* ou
   return FinishIcmpPacket(source, host_address_, writer.size(), output);
 }
 
-bool Gateway::IsPingRequest(Ipv4Packet packet) {
+bool Gateway::IsPingRequest(IpPacket packet) {
   return ParsePingMessage(packet, ICMP_ECHO).has_value();
 }
 
-std::optional<uint64_t> Gateway::ParsePingReply(Ipv4Packet packet) {
+std::optional<uint64_t> Gateway::ParsePingReply(IpPacket packet) {
   return ParsePingMessage(packet, ICMP_ECHOREPLY);
 }
 
-size_t Gateway::WritePortUnreachable(Ipv4Packet datagram, uint8_t* output) const {
+size_t Gateway::WritePortUnreachable(IpPacket datagram, uint8_t* output) const {
   const Bytes udp = datagram.payload();
   if (datagram.protocol() != IPPROTO_UDP || udp.size() < kUdpHeaderSize) return 0;
   const size_t udp_size = LoadInteger<uint16_t>(&udp[4]);
@@ -122,7 +123,7 @@ size_t Gateway::WritePortUnreachable(Ipv4Packet datagram, uint8_t* output) const
   return WriteIcmpError(IcmpError::kPortUnreachable, datagram, output);
 }
 
-size_t Gateway::WriteIcmpError(IcmpError error, Ipv4Packet cause, uint8_t* output) const {
+size_t Gateway::WriteIcmpError(IcmpError error, IpPacket cause, uint8_t* output) const {
   const Ipv4Address subnet_broadcast = address_ | UINT32_MAX >> addresses_.rack_prefix_length;
   if (!MayCauseIcmpError(cause, subnet_broadcast)) return 0;
   constexpr std::array<uint16_t, 4> kTypesAndCodes = {
@@ -134,7 +135,7 @@ size_t Gateway::WriteIcmpError(IcmpError error, Ipv4Packet cause, uint8_t* outpu
   writer.Write<uint16_t>(0);
   writer.Write<uint32_t>(error == IcmpError::kFragmentationNeeded ? host_mtu_ : 0);
   writer.WriteBytes(cause.bytes().first(std::min(cause.bytes().size(), room)));
-  return FinishIcmpPacket(address_, cause.source(), writer.size(), output);
+  return FinishIcmpPacket(address_, cause.source().ipv4(), writer.size(), output);
 }
 
 }  // namespace suvi

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "core/config/address_plan.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 
 namespace suvi {
 
@@ -34,16 +34,16 @@ class Gateway {
   size_t WriteArpReply(Bytes arp, uint8_t* output) const;
   size_t WriteArpRequest(uint8_t* output) const;
 
-  size_t WriteEchoReply(Ipv4Packet request, uint8_t* output) const;
+  size_t WriteEchoReply(IpPacket request, uint8_t* output) const;
   // A request to the host for `suvi ping`. Its body has a signature that marks it as such, and
   // `token`.
   size_t WritePingRequest(Ipv4Address source, uint64_t token, uint8_t* output) const;
-  static bool IsPingRequest(Ipv4Packet packet);
+  static bool IsPingRequest(IpPacket packet);
   // Returns the token if `packet` answers such a request.
-  static std::optional<uint64_t> ParsePingReply(Ipv4Packet packet);
+  static std::optional<uint64_t> ParsePingReply(IpPacket packet);
   // Answers a UDP datagram, such as the last probe of traceroute: the gateway has no open port.
-  size_t WritePortUnreachable(Ipv4Packet datagram, uint8_t* output) const;
-  size_t WriteIcmpError(IcmpError error, Ipv4Packet cause, uint8_t* output) const;
+  size_t WritePortUnreachable(IpPacket datagram, uint8_t* output) const;
+  size_t WriteIcmpError(IcmpError error, IpPacket cause, uint8_t* output) const;
 
  private:
   const AddressPlan& addresses_;

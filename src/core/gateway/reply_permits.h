@@ -1,8 +1,7 @@
 #pragma once
 
-#include <unordered_map>
+#include <map>
 
-#include "base/ids.h"
 #include "base/source_permits.h"
 #include "base/units.h"
 
@@ -23,7 +22,7 @@ class ReplyPermits {
     inherited_ranges_ = ranges;
     inherited_expiry_time_ = now + lifetime_;
   }
-  void AddAddress(Ipv4Address address, TimePoint now) {
+  void AddAddress(IpAddress address, TimePoint now) {
     if (now >= purge_time_) {
       std::erase_if(expiry_times_, [now](const auto& entry) { return entry.second <= now; });
       purge_time_ = now + lifetime_;
@@ -32,7 +31,7 @@ class ReplyPermits {
       expiry_times_[address] = now + lifetime_;
     }
   }
-  [[nodiscard]] bool ContainsAddress(Ipv4Address address, TimePoint now) const {
+  [[nodiscard]] bool ContainsAddress(IpAddress address, TimePoint now) const {
     if (now < inherited_expiry_time_ && inherited_ranges_.ContainsAddress(address, now))
       return true;
     const auto entry = expiry_times_.find(address);
@@ -44,7 +43,7 @@ class ReplyPermits {
   ReplyRanges inherited_ranges_;
   TimePoint inherited_expiry_time_ = TimePoint::min();
   TimePoint purge_time_ = TimePoint::min();
-  std::unordered_map<Ipv4Address, TimePoint> expiry_times_;
+  std::map<IpAddress, TimePoint> expiry_times_;
 };
 
 }  // namespace suvi

@@ -1,6 +1,6 @@
 #include "core/switch/host_port.h"
 
-#include <netinet/ip.h>
+#include <netinet/in.h>
 
 #include "core/gateway/dhcp.h"
 #include "core/switch/segment_batching.h"
@@ -124,7 +124,7 @@ ClassSet HostPort::GetAcceptedClasses() const {
   return classes;
 }
 
-size_t HostPort::GetMaxRunPacketCount(Ipv4Address destination, TrafficClass traffic_class) {
+size_t HostPort::GetMaxRunPacketCount(IpAddress destination, TrafficClass traffic_class) {
   const size_t max_count = context_.config.max_run_packet_count;
   const std::optional<HostLocation> host = context_.config.addresses.FindOwner(destination);
   if (max_count == 1 || !host || !ReserveRunSlot()) return 1;
@@ -146,7 +146,7 @@ void HostPort::LearnMacAddress(Bytes frame) {
   is_input_stale_ = false;
   const auto ether_type = LoadInteger<uint16_t>(&frame[12]);
   const Bytes payload = frame.subspan(kEthernetHeaderSize);
-  const auto packet = ether_type == kIpv4EtherType ? Ipv4Packet::Parse(payload) : std::nullopt;
+  const auto packet = ether_type == kIpv4EtherType ? IpPacket::Parse(payload) : std::nullopt;
   if (packet && packet->source() == gateway_.host_address()) {
     ConfirmNeighbor(frame.subspan(sizeof(MacAddress), sizeof(MacAddress)));
   } else if (ether_type == kArpEtherType && Gateway::IsValidArp(payload) &&
@@ -163,8 +163,8 @@ void HostPort::DispatchFrame(Bytes frame) {
   const auto ether_type = LoadInteger<uint16_t>(&frame[12]);
   const Bytes payload = frame.subspan(kEthernetHeaderSize);
   if (ether_type == kIpv4EtherType) {
-    const std::optional<Ipv4Packet> packet = Ipv4Packet::Parse(payload);
-    if (!packet) return Refuse(RefusalReason::kMalformed);
+    const std::optional<IpPacket> packet = IpPacket::Parse(payload);
+    if (!packet || packet->is_ipv6()) return Refuse(RefusalReason::kMalformed);
     HandleIpPacket(*packet, frame.subspan(sizeof(MacAddress), sizeof(MacAddress)));
   } else if (ether_type == kArpEtherType) {
     if (!Gateway::IsValidArp(payload)) return Refuse(RefusalReason::kMalformed);
@@ -181,7 +181,7 @@ void HostPort::HandleArp(Bytes arp) {
                    [&](uint8_t* output) { return gateway_.WriteArpReply(arp, output); });
 }
 
-void HostPort::HandleDhcpPacket(Ipv4Packet packet) {
+void HostPort::HandleDhcpPacket(IpPacket packet) {
   const std::optional<DhcpRequest> request = DhcpRequest::Parse(packet);
   if (!request) return Refuse(RefusalReason::kMalformed);
   if (!request->is_supported) return Refuse(RefusalReason::kUnsupportedType);
@@ -215,7 +215,7 @@ void HostPort::ConfirmNeighbor(Bytes mac) {
   neighbor_.Confirm(address, context_.now);
 }
 
-void HostPort::HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac) {
+void HostPort::HandleGatewayPacket(IpPacket packet, Bytes source_mac) {
   if (SendGatewayFrame(source_mac, kIpv4EtherType,
                        [&](uint8_t* output) { return gateway_.WriteEchoReply(packet, output); })) {
     return;
@@ -224,7 +224,7 @@ void HostPort::HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac) {
   SendIcmpError(IcmpError::kPortUnreachable, packet, source_mac);
 }
 
-bool HostPort::AcceptSource(Ipv4Address source) {
+bool HostPort::AcceptSource(IpAddress source) {
   const AddressPlan& addresses = context_.config.addresses;
   if (addresses.IsSourcePermitted({context_.config.id, index_}, source)) return true;
   if (addresses.IsInRackSubnet(source)) return false;
@@ -235,7 +235,7 @@ bool HostPort::AcceptSource(Ipv4Address source) {
 }
 
 inline void HostPort::PermitReplies(const Packet& packet) {
-  const auto address = LoadInteger<uint32_t>(packet.ip_packet() + offsetof(iphdr, daddr));
+  const IpAddress address = GetDestinationAddress(packet.ip_packet());
   if (address == gateway_.host_address()) return;
   const AddressPlan& addresses = context_.config.addresses;
   if (addresses.IsInRackSubnet(address) ||
@@ -247,7 +247,7 @@ inline void HostPort::PermitReplies(const Packet& packet) {
                                                     context_.config.settings.hold_timeout);
 }
 
-void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
+void HostPort::HandleIpPacket(IpPacket packet, Bytes source_mac) {
   SwitchCounters& counters = context_.counters;
   const AddressPlan& addresses = context_.config.addresses;
   if ((packet.destination() == INADDR_BROADCAST || packet.destination() == gateway_.address()) &&
@@ -288,7 +288,7 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   ingress_.AcceptPacket(index_, packet, HashFlow(flow), *destination, traffic_class, packet_count);
 }
 
-void HostPort::SendIcmpError(IcmpError error, Ipv4Packet cause, Bytes destination_mac) {
+void HostPort::SendIcmpError(IcmpError error, IpPacket cause, Bytes destination_mac) {
   TimePoint& next_time = next_error_times_.try_emplace(error, TimePoint::min()).first->second;
   const auto write_error = [&](uint8_t* output) {
     return error == IcmpError::kPortUnreachable ? gateway_.WritePortUnreachable(cause, output)
@@ -303,7 +303,7 @@ void HostPort::SendIcmpError(IcmpError error, Ipv4Packet cause, Bytes destinatio
 
 void HostPort::SendHostUnreachable(const Packet& packet) {
   if (!is_connected_) return;
-  const auto cause = Ipv4Packet::Parse(Bytes(packet.ip_packet(), packet.ip_size));
+  const auto cause = IpPacket::Parse(Bytes(packet.ip_packet(), packet.ip_size));
   // The last port inherits the packets of ports that were removed.
   if (cause && context_.config.addresses.FindOwner(cause->source()) ==
                    HostLocation{context_.config.id, index_}) {
@@ -321,7 +321,7 @@ void HostPort::SendEchoRequest(HostLocation source, TimePoint send_time) {
   });
 }
 
-void HostPort::HandleEchoReply(Ipv4Address destination, TimePoint send_time) {
+void HostPort::HandleEchoReply(IpAddress destination, TimePoint send_time) {
   const std::optional<HostLocation> source = context_.config.addresses.FindHost(destination);
   if (!source || pending_echo_count_ == 0) return Refuse(RefusalReason::kUnsupportedType);
   --pending_echo_count_;
@@ -415,7 +415,7 @@ TimePoint HostPort::Transmit() {
       if (packet == nullptr) break;
       if (was_staged && egress_.DiscardIfAbandoned(index_, packet)) continue;
       PermitReplies(*packet);
-      Stage(packet, neighbor_.mac(), kIpv4EtherType);
+      Stage(packet, neighbor_.mac(), GetEtherType(packet->ip_packet()));
     }
     if (staged_.empty()) return send_time <= context_.now ? kNever : send_time;
     const size_t complete_count =

@@ -35,7 +35,7 @@ class HostPort {
   }
   [[nodiscard]] ClassSet GetAcceptedClasses() const;
   // For a port that can keep one destination's frames back.
-  [[nodiscard]] bool CanAcceptFrameFor(Ipv4Address destination, TrafficClass traffic_class) const {
+  [[nodiscard]] bool CanAcceptFrameFor(IpAddress destination, TrafficClass traffic_class) const {
     const std::optional<HostLocation> host = context_.config.addresses.FindOwner(destination);
     return !host || ingress_.HasCapacity(index_, {*host, traffic_class});
   }
@@ -46,7 +46,7 @@ class HostPort {
   void HandleFrame(Bytes frame, size_t packet_count = 1);
   bool ReserveRunSlot() { return context_.custody->ReserveRunSlot(); }
   // A run is a small part of its channel's window, so a slow or lossy path gets single packets.
-  size_t GetMaxRunPacketCount(Ipv4Address destination, TrafficClass traffic_class);
+  size_t GetMaxRunPacketCount(IpAddress destination, TrafficClass traffic_class);
   // For a frame of the connected host that HandleFrame cannot take yet.
   void LearnMacAddress(Bytes frame);
   // Answers a packet of this host with an ICMP error, within a rate limit.
@@ -76,14 +76,14 @@ class HostPort {
     transaction_.Count(context_.counters.host_ports[index_].refused, input_packet_count_);
   }
   void HandleArp(Bytes arp);
-  void HandleDhcpPacket(Ipv4Packet packet);
-  void HandleIpPacket(Ipv4Packet packet, Bytes source_mac);
+  void HandleDhcpPacket(IpPacket packet);
+  void HandleIpPacket(IpPacket packet, Bytes source_mac);
   // For a `source` other than the host's own address. It may use up the permit of a stored frame.
-  bool AcceptSource(Ipv4Address source);
+  bool AcceptSource(IpAddress source);
   void PermitReplies(const Packet& packet);
-  void HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac);
-  void SendIcmpError(IcmpError error, Ipv4Packet cause, Bytes destination_mac);
-  void HandleEchoReply(Ipv4Address destination, TimePoint send_time);
+  void HandleGatewayPacket(IpPacket packet, Bytes source_mac);
+  void SendIcmpError(IcmpError error, IpPacket cause, Bytes destination_mac);
+  void HandleEchoReply(IpAddress destination, TimePoint send_time);
   void ConfirmNeighbor(Bytes mac);
   void ResetNeighbor();
   // Queues what `write` puts into a buffer, if anything. Returns whether it wrote anything.

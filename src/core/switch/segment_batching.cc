@@ -7,6 +7,8 @@
 #include <array>
 #include <utility>
 
+#include "core/wire/ip_packet.h"
+
 namespace suvi {
 namespace {
 
@@ -23,9 +25,16 @@ constexpr size_t kGroupBucketCount = 128;
 // Linux sets PSH in the last frame of each large segment and of each write.
 bool IsFollowedByMoreData(const Packet& packet, size_t host_mtu) {
   const uint8_t* header = packet.ip_packet();
-  return packet.owner != 0 && 2 * size_t{packet.ip_size} > host_mtu && header[9] == IPPROTO_TCP &&
-         (header[size_t{4} * (header[0] & 0x0f) + offsetof(tcphdr, th_flags)] &
-          (TH_PUSH | TH_FIN)) == 0;
+  const size_t tcp_offset = IsIpv6(header) ? kIpv6HeaderSize : size_t{4} * (header[0] & 0x0f);
+  return packet.owner != 0 && 2 * size_t{packet.ip_size} > host_mtu &&
+         GetNextHeader(header) == IPPROTO_TCP &&
+         (header[tcp_offset + offsetof(tcphdr, th_flags)] & (TH_PUSH | TH_FIN)) == 0;
+}
+
+// A flow can have packets with and without extension headers.
+bool MayBeTcp(const uint8_t* header) {
+  const uint8_t type = GetNextHeader(header);
+  return type == IPPROTO_TCP || (IsIpv6(header) && IsExtensionHeader(type));
 }
 
 // Moves each ready TCP frame behind the previous frame of its flow, but past no fragment.
@@ -37,7 +46,7 @@ void GroupTcpFrames(PacketQueue& frames, TimePoint now) {
     Packet* flow_predecessor = nullptr;
     if (frame->owner != 0 && frame->is_fragment) {
       last_frames = {};
-    } else if (frame->owner != 0 && frame->ip_packet()[9] == IPPROTO_TCP) {
+    } else if (frame->owner != 0 && MayBeTcp(frame->ip_packet())) {
       flow_predecessor = std::exchange(last_frames[frame->flow_hash % kGroupBucketCount], frame);
     }
     if (flow_predecessor == nullptr || flow_predecessor == previous) {

@@ -1,6 +1,6 @@
 #include "core/transport/class_order.h"
 
-#include <netinet/ip.h>
+#include <netinet/in.h>
 
 #include "core/transport/fragment_flow_table.h"
 
@@ -8,10 +8,11 @@ namespace suvi {
 namespace {
 
 // The key of a flow is its hash. The orphans of a host port and protocol have a key above all
-// hashes, and so do its other packets.
+// hashes, and so do its other packets. IPv6 counts as one protocol, since the first extension
+// header can differ within a flow.
 uint64_t GetProtocolKey(const Packet& packet, bool is_for_orphans) {
   return uint64_t{is_for_orphans ? 2U : 1U} << 32 | uint64_t{packet.source_port} << 8 |
-         packet.ip_packet()[offsetof(iphdr, protocol)];
+         (IsIpv6(packet.ip_packet()) ? uint8_t{IPPROTO_IPV6} : GetNextHeader(packet.ip_packet()));
 }
 
 // Of the fragments of one host port and class.

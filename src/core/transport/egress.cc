@@ -1,6 +1,6 @@
 #include "core/transport/egress.h"
 
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 
 namespace suvi {
 namespace {
@@ -63,7 +63,8 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
   }
   const size_t ip_size =
       GetLargestPacketSize(data->ip_packet.data(), data->ip_packet.size(), header.packet_count);
-  if (ip_size != 0 && (ip_size < kMinIpv4HeaderSize || ip_size > context_.limits.host_mtu)) {
+  if (ip_size != 0 && (ip_size < GetFixedHeaderSize(data->ip_packet.data()) ||
+                       ip_size > context_.limits.host_mtu)) {
     return false;
   }
   const EgressChannelKey key{record.source_rack(), header.host_port, header.traffic_class};

@@ -17,7 +17,7 @@ class FragmentFlowTable {
   explicit FragmentFlowTable(FragmentState& state) : state_(state) {}
 
   // Call it in the order of acceptance. A second call for the same fragment changes nothing.
-  uint32_t AddFragment(Ipv4Packet fragment) {
+  uint32_t AddFragment(IpPacket fragment) {
     FlowKey key = GetFlowKey(fragment);
     if (!HasPorts(key.protocol)) return HashFlow(key);
     const FragmentInfo info(fragment);
@@ -37,7 +37,7 @@ class FragmentFlowTable {
   }
 
   // Call it once the fragment is in custody.
-  void FinishFragment(Ipv4Packet fragment) {
+  void FinishFragment(IpPacket fragment) {
     const FragmentInfo info(fragment);
     if (!info.is_last) return;
     if (uint64_t* entry = FindEntry(info); entry != GetBucket(info).end()) *entry = 0;

@@ -66,7 +66,7 @@ bool FragmentGate::TryPassSlowly(Packet* packet) {
 }
 
 void FragmentGate::RecordFragment(Source& source, const Packet& fragment) {
-  const auto packet = Ipv4Packet::Parse(Bytes(fragment.ip_packet(), fragment.ip_size));
+  const auto packet = IpPacket::Parse(Bytes(fragment.ip_packet(), fragment.ip_size));
   if (!packet) return;
   const FragmentInfo info(*packet);
   const TrafficClass traffic_class = fragment.traffic_class;

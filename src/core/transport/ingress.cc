@@ -42,7 +42,7 @@ double Ingress::GetWindowSize(ChannelKey key) {
   return context_.now < identity.window.expiry_time ? identity.window.size : HUGE_VAL;
 }
 
-void Ingress::AcceptPacket(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
+void Ingress::AcceptPacket(HostPortIndex source_port, IpPacket ip_packet, uint32_t flow_hash,
                            HostLocation destination, TrafficClass traffic_class,
                            size_t packet_count) {
   const size_t size = GetTotalPacketSize(ip_packet, packet_count);

@@ -7,7 +7,7 @@
 #include "base/class_table.h"
 #include "core/transport/deadline_table.h"
 #include "core/transport/ingress_channel.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 
 namespace suvi {
 
@@ -36,7 +36,7 @@ class Ingress {
 
   // Copies the packet into custody, and commits. The port's buffer and the memory must have room.
   // With a `packet_count` above 1, it is a run, which its zeros follow.
-  void AcceptPacket(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
+  void AcceptPacket(HostPortIndex source_port, IpPacket ip_packet, uint32_t flow_hash,
                     HostLocation destination, TrafficClass traffic_class = kDefaultClass,
                     size_t packet_count = 1);
   // In bytes. It is infinite for an idle channel that has met no congestion.

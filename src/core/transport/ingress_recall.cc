@@ -7,8 +7,6 @@
 // Order: a new owner gets no packet while a recall is open. One that ends without a seal *pins* its
 // packets to the former host, since later ones of their flows then go to the new owner. A returned
 // packet is pinned too. No packet is recalled toward a host with pinned ones, which may be older.
-#include <netinet/ip.h>
-
 #include <map>
 
 #include "core/transport/ingress.h"
@@ -108,7 +106,7 @@ void Ingress::PrependPackets(HostLocation host, std::span<Packet* const> packets
 HostLocation Ingress::FindRecallDestination(const Packet& packet) const {
   if (packet.ip_size == 0 || ReadRecord(*context_.custody, packet).is_pinned)
     return packet.destination;
-  const auto address = LoadInteger<uint32_t>(packet.ip_packet() + offsetof(iphdr, daddr));
+  const IpAddress address = GetDestinationAddress(packet.ip_packet());
   return context_.config.addresses.FindOwner(address).value_or(packet.destination);
 }
 

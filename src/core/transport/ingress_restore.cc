@@ -1,6 +1,4 @@
 // How Ingress and IngressChannel rebuild their queues and accounts from the stored packets.
-#include <netinet/ip.h>
-
 #include "core/transport/ingress.h"
 
 namespace suvi {
@@ -39,8 +37,8 @@ void Ingress::Restore(bool is_expired) {
       pinned_destinations.insert({record.destination_rack, record.destination_port});
     // The configuration may have given the address to another host.
     if (!record.is_sent() && !record.is_pinned && !addresses.prefixes.empty()) {
-      const uint8_t* address = custody.slots().GetPacket(slot) + offsetof(iphdr, daddr);
-      if (const auto owner = addresses.FindOwner(LoadInteger<uint32_t>(address))) {
+      const IpAddress address = GetDestinationAddress(custody.slots().GetPacket(slot));
+      if (const auto owner = addresses.FindOwner(address)) {
         record.destination_rack = owner->rack;
         record.destination_port = owner->port;
       }

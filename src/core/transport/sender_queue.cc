@@ -1,6 +1,7 @@
 #include "core/transport/sender_queue.h"
 
 #include "base/random.h"
+#include "core/wire/ip_packet.h"
 
 namespace suvi {
 
@@ -84,9 +85,7 @@ void SenderQueue::RemoveAllSenders() {
 }
 
 HostIndex FindSender(const AddressPlan& addresses, Bytes ip_packet) {
-  constexpr size_t kSourceAddressOffset = 12;
-  const std::optional<HostLocation> host =
-      addresses.FindOwner(LoadInteger<uint32_t>(&ip_packet[kSourceAddressOffset]));
+  const std::optional<HostLocation> host = addresses.FindOwner(GetSourceAddress(ip_packet.data()));
   return host ? addresses.GetHostIndex(*host) : addresses.host_count();
 }
 

@@ -4,7 +4,7 @@
 #include "base/packet_digest.h"
 #include "core/custody/custody_checksum.h"
 #include "core/runtime/switch_context.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 
 namespace suvi {
 

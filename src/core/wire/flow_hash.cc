@@ -14,7 +14,7 @@ bool HasPorts(uint8_t protocol) {
          protocol == IPPROTO_DCCP || protocol == IPPROTO_UDPLITE;
 }
 
-FlowKey GetFlowKey(Ipv4Packet packet) {
+FlowKey GetFlowKey(IpPacket packet) {
   FlowKey key{packet.source(), packet.destination(), 0, 0, packet.protocol()};
   if (HasPorts(key.protocol) && !packet.is_fragment()) {
     ByteReader reader(packet.payload());
@@ -25,9 +25,13 @@ FlowKey GetFlowKey(Ipv4Packet packet) {
 }
 
 uint32_t HashFlow(const FlowKey& key) {
-  const std::array<uint64_t, 2> words = {
-      uint64_t{key.source} << 32 | key.destination,
-      uint64_t{key.protocol} << 32 | uint64_t{key.source_port} << 16 | key.destination_port};
+  if (!key.source.is_ipv4()) {
+    const std::array<uint64_t, 5> words = {key.source.high, key.source.low, key.destination.high,
+                                           key.destination.low, key.GetTransportWord()};
+    return XXH3_64bits(words.data(), sizeof words);
+  }
+  const std::array<uint64_t, 2> words = {uint64_t{key.source.ipv4()} << 32 | key.destination.ipv4(),
+                                         key.GetTransportWord()};
   return XXH3_64bits(words.data(), sizeof words);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 
 namespace suvi {
 
@@ -8,12 +8,15 @@ struct FlowKey {
   bool operator==(const FlowKey&) const = default;
   template <typename State>
   friend State AbslHashValue(State state, const FlowKey& key) {
-    return State::combine(std::move(state), key.source, key.destination, key.source_port,
-                          key.destination_port, key.protocol);
+    return State::combine(std::move(state), key.source.high, key.source.low, key.destination.high,
+                          key.destination.low, key.GetTransportWord());
+  }
+  [[nodiscard]] uint64_t GetTransportWord() const {
+    return uint64_t{protocol} << 32 | uint64_t{source_port} << 16 | destination_port;
   }
 
-  Ipv4Address source = 0;
-  Ipv4Address destination = 0;
+  IpAddress source;
+  IpAddress destination;
   uint16_t source_port = 0;
   uint16_t destination_port = 0;
   uint8_t protocol = 0;
@@ -21,8 +24,9 @@ struct FlowKey {
 
 bool HasPorts(uint8_t protocol);
 
-// The ports are zero for fragments and for protocols that have none.
-FlowKey GetFlowKey(Ipv4Packet packet);
+// The ports are zero for fragments and for protocols that have none. IPv6's flow label has no part:
+// Linux changes it after a TCP timeout.
+FlowKey GetFlowKey(IpPacket packet);
 
 uint32_t HashFlow(const FlowKey& key);
 

@@ -3,13 +3,13 @@
 #include <netinet/ip.h>
 
 #include "base/random.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 
 namespace suvi {
 
 // A fragment's position in its IP datagram.
 struct FragmentInfo {
-  explicit FragmentInfo(Ipv4Packet fragment)
+  explicit FragmentInfo(IpPacket fragment)
       : datagram_hash(
             MixBits(MixBits(uint64_t{fragment.source()} << 32 | fragment.destination()) +
                     (uint64_t{LoadInteger<uint16_t>(&fragment.bytes()[offsetof(iphdr, id)])} << 16 |

@@ -2,7 +2,7 @@
 // sequence and one custody record; see journal/tcp-runs.md. It has the form of the large segment
 // from which a NIC would cut them:
 //
-//   ip_header:20 tcp_header payloads... zeros...
+//   ip_header:20|40 tcp_header payloads... zeros...
 //
 // The IP header's size ends with the payloads. The field of the TCP checksum has the size of each
 // payload but the last. The zeros stand for the other packets' headers, so a run has as many bytes
@@ -11,7 +11,7 @@
 
 #include <optional>
 
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 
 namespace suvi {
 
@@ -22,9 +22,10 @@ inline constexpr size_t kMaxRunPacketCount = 63;
 
 class TcpRun {
  public:
-  static constexpr size_t kSegmentSizeOffset = kMinIpv4HeaderSize + 16;
+  // In the TCP header.
+  static constexpr size_t kSegmentSizeOffset = 16;
 
-  // Reads the first 40 bytes.
+  // Reads the fixed parts of both headers.
   explicit TcpRun(const uint8_t* bytes) : bytes_(bytes) {}
 
   // Returns nothing unless `bytes` are a run of `packet_count` packets, and those are at least two.
@@ -32,20 +33,21 @@ class TcpRun {
 
   // Of both headers.
   [[nodiscard]] size_t header_size() const {
-    return kMinIpv4HeaderSize + size_t{4} * (bytes_[kMinIpv4HeaderSize + 12] >> 4);
+    const size_t tcp_offset = GetFixedHeaderSize(bytes_);
+    return tcp_offset + size_t{4} * (bytes_[tcp_offset + 12] >> 4);
   }
   [[nodiscard]] size_t segment_size() const {
-    return LoadInteger<uint16_t>(bytes_ + kSegmentSizeOffset);
+    return LoadInteger<uint16_t>(bytes_ + GetFixedHeaderSize(bytes_) + kSegmentSizeOffset);
   }
   // Without the zeros.
-  [[nodiscard]] Bytes segment() const { return {bytes_, LoadInteger<uint16_t>(bytes_ + 2)}; }
+  [[nodiscard]] Bytes segment() const { return {bytes_, GetIpSize(bytes_)}; }
 
  private:
   const uint8_t* bytes_;
 };
 
 // For an IP packet, or the segment of a run.
-inline size_t GetTotalPacketSize(Ipv4Packet packet, size_t packet_count) {
+inline size_t GetTotalPacketSize(IpPacket packet, size_t packet_count) {
   const Bytes bytes = packet.bytes();
   return bytes.size() +
          (packet_count == 1 ? 0 : (packet_count - 1) * TcpRun(bytes.data()).header_size());

@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "core/config/settings_table.h"
 #include "core/config/switch_config.h"
+#include "core/config/values.h"
 
 // A duration is stored in nanoseconds.
 template <>
@@ -58,6 +59,16 @@ inline void from_json(const Json& node, Settings& settings) {
   }
 }
 
+// An IPv4 address is an integer, and an IPv6 address is text.
+inline void to_json(Json& node, const IpAddress& address) {
+  node = address.is_ipv4() ? Json(address.ipv4()) : Json(FormatIpAddress(address));
+}
+
+inline void from_json(const Json& node, IpAddress& address) {
+  address = node.is_string() ? ParseIpAddress(node.get<std::string>()) : node.get<Ipv4Address>();
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IpPrefix, address, length)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)
 SUVI_DEFINE_JSON_WITH_OPTIONAL(PortConfig, (send_group), neighbor, neighbor_label, neighbor_port,
                                neighbor_endpoint, rate, delay, neighbor_name, is_uplink)
@@ -66,9 +77,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SwitchMove, label, placement)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPortConfig, rate, is_tap)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLocation, rack, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPrefix, address, length, host)
-SUVI_DEFINE_JSON_WITH_OPTIONAL(AddressPlan, (prefixes, sources, host_indexes), network,
-                               rack_prefix_length, first_hosts)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValueRange<Ipv4Address>, first, last)
+SUVI_DEFINE_JSON_WITH_OPTIONAL(AddressPlan,
+                               (prefixes, sources, host_indexes, network6, rack_prefix_length6),
+                               network, rack_prefix_length, first_hosts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValueRange<IpAddress>, first, last)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValueRange<uint16_t>, first, last)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassRule, traffic_class, protocol, addresses, ports)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassPlan, dscp_classes, rules, minimum_shares)

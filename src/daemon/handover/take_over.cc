@@ -10,7 +10,7 @@
 #include "base/text_file.h"
 #include "core/custody/anonymous_custody_memory.h"
 #include "core/runtime/switch_context.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/handover/handover_channel.h"
 #include "daemon/io/link_sockets.h"

@@ -30,11 +30,13 @@ Program AddListMiss(uint8_t target, int variable, const std::vector<ValueRange<V
 }
 
 Program ApplyRule(const ClassRule& rule, uint8_t target) {
+  std::vector<ValueRange<Ipv4Address>> ranges;
+  for (const auto& [first, last] : rule.addresses) ranges.push_back({first.ipv4(), last.ipv4()});
   Program program = Compute(BPF_MOV, kRuleMiss, -1);
   for (const auto& [address, port] :
        {std::pair(kSource, kSourcePort), std::pair(kDestination, kDestinationPort)}) {
     Append(program,
-           {Compute(BPF_MOV, kEndMiss, 0), AddListMiss(kEndMiss, address, rule.addresses),
+           {Compute(BPF_MOV, kEndMiss, 0), AddListMiss(kEndMiss, address, ranges),
             AddListMiss(kEndMiss, port, rule.ports), Combine(BPF_AND, kRuleMiss, kEndMiss)});
   }
   if (rule.protocol != 0) {

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "core/config/address_plan.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 #include "daemon/io/poll_set.h"
 
 namespace suvi {

@@ -6,13 +6,15 @@
 namespace suvi {
 namespace {
 
-// Returns nothing unless `frame` is a TCP segment with data, and without padding or unusual flags.
+// Returns nothing unless `frame` is a TCP segment with data, and without padding, extension headers
+// or unusual flags.
 std::optional<TcpLayout> ParsePlainData(Bytes frame) {
-  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(frame);
+  const std::optional<IpPacket> packet = ParseIpFrame(frame);
   if (!packet || frame.size() != kEthernetHeaderSize + packet->bytes().size()) return std::nullopt;
   const std::optional<TcpLayout> layout = TcpLayout::Parse(*packet);
-  const bool is_plain =
-      layout && frame.size() > layout->payload_offset && HasPlainFlags(frame, *layout);
+  const bool is_plain = layout && frame.size() > layout->payload_offset &&
+                        HasPlainFlags(frame, *layout) &&
+                        !(packet->is_ipv6() && layout->HasIpOptions(frame));
   return is_plain ? layout : std::nullopt;
 }
 
@@ -29,9 +31,14 @@ bool IsSuccessor(Bytes previous, uint16_t previous_packet_count, Bytes next, Tcp
            LoadInteger<Integer>(&next[offset]);
   };
   // Left out: the IP packet's size and both checksums. Only the last frame can have PSH.
-  return next.size() > layout.payload_offset && is_equal(0, kIp + kIpv4SizeOffset) &&
-         has_increment(kIp + kIpv4IdOffset, previous_packet_count) && is_equal(kIp + 6, kIp + 10) &&
-         is_equal(kIp + 12, tcp + kTcpSequenceOffset) &&
+  const auto has_next_ip_header = [&] {
+    if (IsIpv6(&previous[kIp])) {
+      return is_equal(0, kIp + 4) && is_equal(kIp + 6, tcp + kTcpSequenceOffset);
+    }
+    return is_equal(0, kIp + 2) && has_increment(kIp + kIpv4IdOffset, previous_packet_count) &&
+           is_equal(kIp + 6, kIp + 10) && is_equal(kIp + 12, tcp + kTcpSequenceOffset);
+  };
+  return next.size() > layout.payload_offset && has_next_ip_header() &&
          has_increment(tcp + kTcpSequenceOffset,
                        static_cast<uint32_t>(previous.size() - layout.payload_offset)) &&
          is_equal(tcp + 8, tcp + kTcpFlagsOffset) &&
@@ -106,7 +113,7 @@ FrameCoalescer::Group FrameCoalescer::BuildGroup(size_t first_index) const {
   const bool is_run = GetPacketCount(first_index) > 1;
   Group group{.first_index = first_index, .size = first.size()};
   const std::optional<TcpLayout> layout =
-      is_run ? TcpLayout::Parse(ParseIpv4Frame(first).value()) : ParsePlainData(first);
+      is_run ? TcpLayout::Parse(ParseIpFrame(first).value()) : ParsePlainData(first);
   if (!layout) return group;
   group.layout = *layout;
   group.segment_size = GetSegmentSize(first_index, *layout);
@@ -144,14 +151,14 @@ bool FrameCoalescer::WriteGroup(const Group& group, const Writer& write) const {
 
   const TcpLayout layout = group.layout;
   header = {.flags = VirtioHeader::kNeedsChecksum,
-            .gso_type = VirtioHeader::kGsoTcpV4,
+            .gso_type = GetGsoType(first),
             .header_size = static_cast<uint16_t>(layout.payload_offset),
             .gso_size = static_cast<uint16_t>(group.segment_size),
             .checksum_start = static_cast<uint16_t>(layout.tcp_offset),
             .checksum_offset = kTcpChecksumOffset};
   std::array<uint8_t, kMaxTcpFrameHeaderSize> headers;
   std::copy_n(first.begin(), layout.payload_offset, headers.begin());
-  SetIpv4Size(&headers[kEthernetHeaderSize], group.size - kEthernetHeaderSize);
+  SetIpSize(&headers[kEthernetHeaderSize], group.size - kEthernetHeaderSize);
   StoreInteger<uint16_t>(&headers[layout.tcp_offset + kTcpFlagsOffset],
                          GetTcpFlags(GetFrame(group.end_index() - 1), layout));
   StoreInteger<uint16_t>(&headers[layout.tcp_offset + kTcpChecksumOffset],

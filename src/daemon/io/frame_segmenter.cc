@@ -13,11 +13,10 @@ void CompleteChecksum(const VirtioHeader& header, MutableBytes frame) {
   StoreInteger<uint16_t>(&frame[offset], checksum != 0 ? checksum : 0xffff);
 }
 
-// Under a source route option, the pseudo-header has the final destination instead of that in the
+// Under a source route, the pseudo-header has the final destination instead of that in the
 // IP header. The kernel's partial checksum includes it.
 uint32_t SumPseudoHeaderWithoutLength(const VirtioHeader& header, Bytes frame, TcpLayout layout) {
-  const bool has_options = layout.tcp_offset > kEthernetHeaderSize + kMinIpv4HeaderSize;
-  if (!has_options || (header.flags & VirtioHeader::kNeedsChecksum) == 0) {
+  if (!layout.HasIpOptions(frame) || (header.flags & VirtioHeader::kNeedsChecksum) == 0) {
     return layout.SumPseudoHeader(frame.data(), layout.tcp_offset);
   }
   return LoadInteger<uint16_t>(&frame[layout.tcp_offset + kTcpChecksumOffset]) +
@@ -33,10 +32,10 @@ void AddToField(uint8_t* field, size_t increment) {
 
 FrameSegmenter::FrameSegmenter(const VirtioHeader& header, Bytes buffer)
     : header_(header), buffer_(buffer) {
-  if (header.gso_type != VirtioHeader::kGsoTcpV4 || header.gso_size == 0) return;
-  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(buffer);
+  if (header.gso_type == VirtioHeader::kGsoNone || header.gso_size == 0) return;
+  const std::optional<IpPacket> packet = ParseIpFrame(buffer);
   const std::optional<TcpLayout> layout = packet ? TcpLayout::Parse(*packet) : std::nullopt;
-  if (!layout) return;
+  if (!layout || header.gso_type != GetGsoType(buffer)) return;
   buffer_ = buffer.first(kEthernetHeaderSize + packet->bytes().size());
   layout_ = *layout;
   payload_size_ = header.gso_size;
@@ -48,12 +47,11 @@ FrameSegmenter::FrameSegmenter(const VirtioHeader& header, Bytes buffer)
 FrameSegmenter FrameSegmenter::FromRun(Bytes frame) {
   const auto segment_size =
       static_cast<uint16_t>(TcpRun(&frame[kEthernetHeaderSize]).segment_size());
-  return {{.gso_type = VirtioHeader::kGsoTcpV4, .gso_size = segment_size}, frame};
+  return {{.gso_type = GetGsoType(frame), .gso_size = segment_size}, frame};
 }
 
 size_t FrameSegmenter::GetMaxRunCount() const {
-  if (payload_size_ == 0 || layout_.tcp_offset != kEthernetHeaderSize + kMinIpv4HeaderSize ||
-      !HasPlainFlags(buffer_, layout_)) {
+  if (payload_size_ == 0 || layout_.HasIpOptions(buffer_) || !HasPlainFlags(buffer_, layout_)) {
     return 1;
   }
   const size_t packet_size = layout_.payload_offset - kEthernetHeaderSize + payload_size_;
@@ -79,8 +77,10 @@ void FrameSegmenter::CopyFrame(size_t index, MutableBytes frame, size_t count) c
   frame = frame.first(frame.size() - zero_count);
   std::copy_n(buffer_.begin() + header_size + index * payload_size_, frame.size() - header_size,
               std::copy_n(buffer_.begin(), header_size, frame.begin()));
-  AddToField<uint16_t>(&frame[kEthernetHeaderSize + kIpv4IdOffset], index);
-  SetIpv4Size(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
+  if (header_.gso_type == VirtioHeader::kGsoTcpV4) {
+    AddToField<uint16_t>(&frame[kEthernetHeaderSize + kIpv4IdOffset], index);
+  }
+  SetIpSize(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
   uint8_t* tcp = &frame[layout_.tcp_offset];
   AddToField<uint32_t>(tcp + kTcpSequenceOffset, index * payload_size_);
   // CWR needs no rule: without TUN_F_TSO_ECN, the kernel cuts a segment that has it.

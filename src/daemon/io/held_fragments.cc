@@ -28,19 +28,19 @@ std::vector<HeldFragments::Flow>::iterator HeldFragments::FindFlow(const FlowKey
   return std::ranges::find(flows_, key, [](const Flow& flow) { return flow.fragments[0].key; });
 }
 
-HeldFragments::Fragments HeldFragments::Add(Fragment fragment, Ipv4Packet packet,
+HeldFragments::Fragments HeldFragments::Add(Fragment fragment, IpPacket packet,
                                             bool begins_datagram, size_t destination) {
   auto flow = FindFlow(fragment.key);
   if (flow == flows_.end()) flow = flows_.insert(flow, {.destination = destination});
   flow->fragments.push_back(fragment);
   ++fragment_count_;
-  std::vector<uint16_t>& ids = flow->incomplete_ids;
-  if (begins_datagram) ids.push_back(GetDatagramId(packet));
-  const auto id = std::ranges::find(ids, GetDatagramId(packet));
+  std::vector<uint32_t>& ids = flow->incomplete_ids;
+  if (begins_datagram) ids.push_back(packet.datagram_id());
+  const auto id = std::ranges::find(ids, packet.datagram_id());
   if (id == ids.end() || flows_.size() > kMaxFlowCount || fragment_count_ > kMaxFragmentCount) {
     return ReleaseDestination(destination);
   }
-  if (!HasMoreFragments(packet)) ids.erase(id);
+  if (!packet.has_more_fragments()) ids.erase(id);
   if (!ids.empty()) return {};
   Fragments fragments = std::move(flow->fragments);
   flows_.erase(flow);

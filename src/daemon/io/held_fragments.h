@@ -28,7 +28,7 @@ class HeldFragments {
   [[nodiscard]] bool HasFragmentBefore(uint64_t serial) const;
 
   // `begins_datagram` is false unless it is a first fragment, and was read before all others.
-  Fragments Add(Fragment fragment, Ipv4Packet packet, bool begins_datagram, size_t destination);
+  Fragments Add(Fragment fragment, IpPacket packet, bool begins_datagram, size_t destination);
   // Call it before a packet of the flow that is no fragment.
   Fragments ReleaseBefore(const FlowKey& key);
   // Call it after a read from the queue, also one without a result.
@@ -41,7 +41,7 @@ class HeldFragments {
     size_t destination = 0;
     // Not empty.
     Fragments fragments;
-    std::vector<uint16_t> incomplete_ids;
+    std::vector<uint32_t> incomplete_ids;
   };
 
   std::vector<Flow>::iterator FindFlow(const FlowKey& key);

@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 
 namespace suvi {
 
@@ -17,6 +17,7 @@ struct VirtioHeader {
   static constexpr uint8_t kNeedsChecksum = 1;
   static constexpr uint8_t kGsoNone = 0;
   static constexpr uint8_t kGsoTcpV4 = 1;
+  static constexpr uint8_t kGsoTcpV6 = 4;
 
   uint8_t flags = 0;
   uint8_t gso_type = kGsoNone;
@@ -29,31 +30,27 @@ struct VirtioHeader {
 };
 static_assert(sizeof(VirtioHeader) == 10);
 
-inline constexpr size_t kIpv4SizeOffset = 2;
 inline constexpr size_t kIpv4IdOffset = 4;
 inline constexpr size_t kTcpSequenceOffset = 4;
 // The 12 flag bits follow the 4 bits of the header's size.
 inline constexpr size_t kTcpFlagsOffset = 12;
 inline constexpr size_t kTcpChecksumOffset = 16;
 inline constexpr size_t kMinTcpHeaderSize = 20;
+// Without extension headers.
 inline constexpr size_t kMaxTcpFrameHeaderSize = kEthernetHeaderSize + 60 + 60;
 inline constexpr uint16_t kTcpFin = 0x01;
 inline constexpr uint16_t kTcpPush = 0x08;
 inline constexpr uint16_t kTcpAck = 0x10;
 inline constexpr uint16_t kTcpEcnEcho = 0x40;
 
-// Returns the IPv4 packet in an Ethernet frame, if it has a valid one.
-inline std::optional<Ipv4Packet> ParseIpv4Frame(Bytes frame) {
-  if (frame.size() < kEthernetHeaderSize || LoadInteger<uint16_t>(&frame[12]) != kIpv4EtherType) {
-    return std::nullopt;
-  }
-  return Ipv4Packet::Parse(frame.subspan(kEthernetHeaderSize));
+inline uint8_t GetGsoType(Bytes frame) {
+  return IsIpv6(&frame[kEthernetHeaderSize]) ? VirtioHeader::kGsoTcpV6 : VirtioHeader::kGsoTcpV4;
 }
 
 // Offsets in a frame that holds a TCP segment.
 struct TcpLayout {
   // Empty unless `packet` is unfragmented TCP with a complete header.
-  static std::optional<TcpLayout> Parse(Ipv4Packet packet) {
+  static std::optional<TcpLayout> Parse(IpPacket packet) {
     const Bytes segment = packet.payload();
     if (packet.protocol() != IPPROTO_TCP || packet.is_fragment() ||
         segment.size() < kMinTcpHeaderSize) {
@@ -67,8 +64,11 @@ struct TcpLayout {
 
   // The sum of the pseudo-header (RFC 9293, section 3.1), if `frame` has `frame_size` bytes.
   [[nodiscard]] uint32_t SumPseudoHeader(const uint8_t* frame, size_t frame_size) const {
-    const uint16_t address_sum = ~ComputeChecksum({frame + kEthernetHeaderSize + 12, 8});
-    return address_sum + IPPROTO_TCP + (frame_size - tcp_offset);
+    return suvi::SumPseudoHeader(frame + kEthernetHeaderSize, IPPROTO_TCP, frame_size - tcp_offset);
+  }
+  // IPv4's options, or IPv6's extension headers.
+  [[nodiscard]] bool HasIpOptions(Bytes frame) const {
+    return tcp_offset > kEthernetHeaderSize + GetFixedHeaderSize(&frame[kEthernetHeaderSize]);
   }
   // Zero if the checksum field of `frame` is correct.
   [[nodiscard]] uint16_t ComputeTcpChecksum(Bytes frame) const {

@@ -1,10 +1,6 @@
 #include "daemon/io/open_datagrams.h"
 
-#include <netinet/ip.h>
-
 #include <algorithm>
-
-#include "daemon/io/offload_headers.h"
 
 namespace suvi {
 namespace {
@@ -17,17 +13,9 @@ constexpr size_t kMaxDatagramCount = 128;
 
 }  // namespace
 
-uint16_t GetDatagramId(Ipv4Packet packet) {
-  return LoadInteger<uint16_t>(&packet.bytes()[kIpv4IdOffset]);
-}
-
-bool HasMoreFragments(Ipv4Packet packet) {
-  return (LoadInteger<uint16_t>(&packet.bytes()[offsetof(iphdr, frag_off)]) & IP_MF) != 0;
-}
-
-std::vector<OpenDatagrams::Datagram>::iterator OpenDatagrams::FindDatagram(Ipv4Packet packet) {
+std::vector<OpenDatagrams::Datagram>::iterator OpenDatagrams::FindDatagram(IpPacket packet) {
   const FlowKey key = GetFlowKey(packet);
-  return std::ranges::find_if(datagrams_, [&, id = GetDatagramId(packet)](const Datagram& other) {
+  return std::ranges::find_if(datagrams_, [&, id = packet.datagram_id()](const Datagram& other) {
     return other.id == id && RemovePorts(other.key) == key;
   });
 }
@@ -37,7 +25,7 @@ void OpenDatagrams::AddDatagram(const Datagram& datagram) {
   datagrams_.push_back(datagram);
 }
 
-OpenDatagrams::Match OpenDatagrams::AddFragment(Ipv4Packet packet, size_t queue_index,
+OpenDatagrams::Match OpenDatagrams::AddFragment(IpPacket packet, size_t queue_index,
                                                 size_t destination, TimePoint now) {
   FlowKey key = GetFlowKey(packet);
   const auto datagram = FindDatagram(packet);
@@ -56,19 +44,19 @@ OpenDatagrams::Match OpenDatagrams::AddFragment(Ipv4Packet packet, size_t queue_
     }
   }
   // A datagram whose last fragment comes first is listed only so that its first is known.
-  if (HasMoreFragments(packet) || !is_known) {
-    AddDatagram({key, GetDatagramId(packet), queue_index, destination,
-                 HasMoreFragments(packet) ? now : kNever});
+  if (packet.has_more_fragments() || !is_known) {
+    AddDatagram({key, packet.datagram_id(), queue_index, destination,
+                 packet.has_more_fragments() ? now : kNever});
   }
   fragment_queues_.set(queue_index);
   UpdateAwaitedQueues();
   return {key, !is_known && !packet.is_later_fragment()};
 }
 
-void OpenDatagrams::Reopen(Ipv4Packet packet, const FlowKey& key, size_t queue_index,
+void OpenDatagrams::Reopen(IpPacket packet, const FlowKey& key, size_t queue_index,
                            size_t destination, TimePoint now) {
   if (FindDatagram(packet) == datagrams_.end()) {
-    AddDatagram({key, GetDatagramId(packet), queue_index, destination, now});
+    AddDatagram({key, packet.datagram_id(), queue_index, destination, now});
   }
 }
 

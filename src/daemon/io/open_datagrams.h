@@ -12,9 +12,6 @@ namespace suvi {
 // covers a thread without a processor, and 64 frame times of a throttled queue at 2 Mbit/s.
 inline constexpr Duration kFragmentTimeout = std::chrono::milliseconds(500);
 
-uint16_t GetDatagramId(Ipv4Packet packet);
-bool HasMoreFragments(Ipv4Packet packet);
-
 // The IP datagrams of which a TAP port has read the first fragment, and not yet the last.
 //
 // Linux silently discards a datagram if over 64 other fragments of its source come between two of
@@ -31,11 +28,11 @@ class OpenDatagrams {
   };
 
   // Records a fragment that was read.
-  Match AddFragment(Ipv4Packet packet, size_t queue_index, size_t destination, TimePoint now);
+  Match AddFragment(IpPacket packet, size_t queue_index, size_t destination, TimePoint now);
   // For a frame that is no fragment.
   void AddOtherFrame(size_t queue_index) { fragment_queues_.reset(queue_index); }
   // Lists the datagram of a recovered later fragment, whose first may have left, as open.
-  void Reopen(Ipv4Packet packet, const FlowKey& key, size_t queue_index, size_t destination,
+  void Reopen(IpPacket packet, const FlowKey& key, size_t queue_index, size_t destination,
               TimePoint now);
   // Call it after a read from the queue, also one without a result. The port stops waiting for the
   // rest of a datagram that the queue has not produced in time.
@@ -50,7 +47,7 @@ class OpenDatagrams {
  private:
   struct Datagram {
     FlowKey key;
-    uint16_t id = 0;
+    uint32_t id = 0;
     size_t queue_index = 0;
     size_t destination = 0;
     // Of its latest fragment; kNever once it has expired.
@@ -59,7 +56,7 @@ class OpenDatagrams {
     size_t overtaking_count = 0;
   };
 
-  std::vector<Datagram>::iterator FindDatagram(Ipv4Packet packet);
+  std::vector<Datagram>::iterator FindDatagram(IpPacket packet);
   void AddDatagram(const Datagram& datagram);
   void UpdateAwaitedQueues();
 

@@ -361,7 +361,7 @@ std::optional<Bytes> StreamHostPort::ReadFrame(ClassSet readable_classes) {
 // The fabric keeps the order of one class's fragments. So a datagram does not begin while another
 // connection has the rest of one in the same class.
 StreamHostPort::Input& StreamHostPort::KeepFragmentOrder(Input& input, ClassSet readable_classes) {
-  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(input.buffer.PeekFrame());
+  const std::optional<IpPacket> packet = ParseIpFrame(input.buffer.PeekFrame());
   if (!packet || !packet->is_fragment() || packet->is_later_fragment()) return input;
   const TrafficClass traffic_class = classes_.Classify(*packet);
   if ((readable_classes & GetClassBit(traffic_class)) == 0) return input;
@@ -372,7 +372,7 @@ StreamHostPort::Input& StreamHostPort::KeepFragmentOrder(Input& input, ClassSet 
       ReadInput(other);
     }
     const auto next =
-        other.buffer.HasFrame() ? ParseIpv4Frame(other.buffer.PeekFrame()) : std::nullopt;
+        other.buffer.HasFrame() ? ParseIpFrame(other.buffer.PeekFrame()) : std::nullopt;
     if (next && next->is_later_fragment() && classes_.Classify(*next) == traffic_class) {
       ActivateInput(other);
       return other;

@@ -44,7 +44,7 @@ TapInputQueue::TapInputQueue(const Limits& limits, FlowFilter can_accept_flow,
 
 void TapInputQueue::RecoverSlot(Slot* slot) {
   last_push_time_ = slot->push_time;
-  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(store_.GetFrame(*slot));
+  const std::optional<IpPacket> packet = ParseIpFrame(store_.GetFrame(*slot));
   const TrafficClass traffic_class = packet ? classes_.Classify(*packet) : kControlClass;
   if (Flow* flow = FindFrameFlow(packet, traffic_class, slot->queue_index)) {
     return AppendEntry(*flow, slot, traffic_class);
@@ -130,8 +130,8 @@ void TapInputQueue::ChangeClass(FlowList::iterator flow, TrafficClass traffic_cl
   idle_classes_ = 0;
 }
 
-// Frames that are not IPv4 share the empty key.
-TapInputQueue::Flow* TapInputQueue::FindFrameFlow(std::optional<Ipv4Packet> packet,
+// Frames without an IP packet share the empty key.
+TapInputQueue::Flow* TapInputQueue::FindFrameFlow(std::optional<IpPacket> packet,
                                                   TrafficClass traffic_class, size_t queue_index) {
   queue_classes_[queue_index] = traffic_class;
   if (packet && packet->is_fragment()) return nullptr;
@@ -143,13 +143,13 @@ TapInputQueue::Flow* TapInputQueue::FindFrameFlow(std::optional<Ipv4Packet> pack
   return &flow;
 }
 
-OpenDatagrams::Match TapInputQueue::MatchFragment(Ipv4Packet packet, size_t queue_index,
+OpenDatagrams::Match TapInputQueue::MatchFragment(IpPacket packet, size_t queue_index,
                                                   TimePoint now) {
   return open_datagrams_.AddFragment(packet, queue_index, get_destination_(GetFlowKey(packet)),
                                      now);
 }
 
-void TapInputQueue::AddFragment(Slot* slot, Ipv4Packet packet, const OpenDatagrams::Match& match) {
+void TapInputQueue::AddFragment(Slot* slot, IpPacket packet, const OpenDatagrams::Match& match) {
   AppendFragments(held_fragments_.Add({match.key, slot}, packet,
                                       match.begins_datagram && slot->queue_index != kUnpausedQueue,
                                       get_destination_(match.key)));
@@ -204,7 +204,7 @@ void TapInputQueue::AddFrames(const FrameSegmenter& read, size_t queue_index, Ti
     while (store_.unqueued_count() > 0) store_.Refuse(read);
     return;
   }
-  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(read.buffer());
+  const std::optional<IpPacket> packet = ParseIpFrame(read.buffer());
   const TrafficClass traffic_class = packet ? classes_.Classify(*packet) : kControlClass;
   Flow* flow = FindFrameFlow(packet, traffic_class, queue_index);
   const OpenDatagrams::Match match =
@@ -412,7 +412,7 @@ bool TapInputQueue::SignalCongestion(Flow& flow, Bytes& frame, Duration delay, T
   }
   if (flow.signal_time == kNever) flow.signal_time = now + kSignalInterval;
   if (now < flow.signal_time) return false;
-  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(frame);
+  const std::optional<IpPacket> packet = ParseIpFrame(frame);
   if (!packet) return false;
   // TCP with ECN sends its retransmissions and bare acknowledgments as not ECN-capable.
   const std::optional<TcpLayout> layout = TcpLayout::Parse(*packet);

@@ -179,13 +179,13 @@ class TapInputQueue {
   Flow& GetFlow(FlowKey key, TrafficClass traffic_class);
   void ChangeClass(FlowList::iterator flow, TrafficClass traffic_class);
   // Returns the flow of a frame that is no fragment, and null for a fragment.
-  Flow* FindFrameFlow(std::optional<Ipv4Packet> packet, TrafficClass traffic_class,
+  Flow* FindFrameFlow(std::optional<IpPacket> packet, TrafficClass traffic_class,
                       size_t queue_index);
-  OpenDatagrams::Match MatchFragment(Ipv4Packet packet, size_t queue_index, TimePoint now);
+  OpenDatagrams::Match MatchFragment(IpPacket packet, size_t queue_index, TimePoint now);
   void RecoverSlot(Slot* slot);
   // Adds the frames of `read` that the store has yet to get.
   void AddFrames(const FrameSegmenter& read, size_t queue_index, TimePoint now);
-  void AddFragment(Slot* slot, Ipv4Packet packet, const OpenDatagrams::Match& match);
+  void AddFragment(Slot* slot, IpPacket packet, const OpenDatagrams::Match& match);
   void AppendFragments(const HeldFragments::Fragments& fragments);
   void AppendEntry(Flow& flow, Slot* slot, TrafficClass traffic_class);
   // Returns false if the rejected front of `list` must stay in the rotation.

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "core/config/address_plan.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 #include "daemon/io/frame_cursor.h"
 #include "daemon/io/peer_queue.h"
 

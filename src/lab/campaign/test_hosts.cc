@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 
 namespace suvi {
 namespace {

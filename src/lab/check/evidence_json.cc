@@ -65,6 +65,7 @@ SUVI_FIELDS(SwitchSnapshot, time, label, neighbors, is_drained, min_hold_timeout
 SUVI_FIELDS(ByteSeries, bin_width, bytes)
 SUVI_FIELDS(ClassLoad, traffic_class, delivered)
 SUVI_FIELDS(PriorityInversion, kind, location, traffic_class, wait_time, own_time, lower_time)
+SUVI_FIELDS(IpAddress, high, low)
 SUVI_FIELDS(FlowKey, source, destination, source_port, destination_port, protocol)
 SUVI_FIELDS(SampledFlow, key, traffic_class, sample_count, estimated_bytes, begin, end)
 SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplanned_pauses, drains,

@@ -86,8 +86,10 @@ Json ListInversions(const Evidence& evidence) {
 }
 
 Json ListLargestFlows(const Evidence& evidence) {
-  const auto format_endpoint = [](Ipv4Address address, uint16_t port) {
-    return FormatIpv4Address(address) + (port == 0 ? "" : fmt::format(":{}", port));
+  const auto format_endpoint = [](IpAddress address, uint16_t port) {
+    const std::string text = FormatIpAddress(address);
+    if (port == 0) return text;
+    return fmt::format("{}:{}", address.is_ipv4() ? text : "[" + text + "]", port);
   };
   Json list = Json::array();
   for (const SampledFlow& flow : evidence.fabric.largest_flows) {

@@ -4,7 +4,7 @@
 #include <sys/ioctl.h>
 
 #include "core/wire/byte_io.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 #include "daemon/io/class_connection.h"
 #include "daemon/io/socket_calls.h"
 #include "lab/workload/class_queues.h"

@@ -8,7 +8,7 @@
 #include "base/receive_arena.h"
 #include "core/custody/custody_layout.h"
 #include "core/runtime/switch_limits.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 #include "emulation/ideal_driver.h"
 
 namespace suvi {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "core/wire/byte_io.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 
 namespace suvi {
 

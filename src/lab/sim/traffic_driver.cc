@@ -1,6 +1,6 @@
 #include "lab/sim/traffic_driver.h"
 
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 #include "emulation/ideal_driver.h"
 #include "lab/workload/class_queues.h"
 

@@ -259,7 +259,7 @@ ReceivedFrame FrameCodec::Parse(HostIndex receiver, Bytes frame) const {
     const Ipv4Address gateway = addresses_.GetGatewayAddress(hosts_[receiver].rack);
     if (Load32(&packet[kSourceOffset]) == gateway) return UnusableFrame::kFromGateway;
     // The ToR writes such a request itself, with the address of the source host.
-    const std::optional<Ipv4Packet> parsed = Ipv4Packet::Parse(packet);
+    const std::optional<IpPacket> parsed = IpPacket::Parse(packet);
     return parsed && Gateway::IsPingRequest(*parsed) ? UnusableFrame::kFromGateway
                                                      : UnusableFrame::kForeign;
   }

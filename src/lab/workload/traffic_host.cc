@@ -3,7 +3,7 @@
 #include "base/packet_digest.h"
 #include "base/prefetch.h"
 #include "base/serialization_clock.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 #include "lab/workload/flow_receiver.h"
 #include "lab/workload/flow_sender.h"
 #include "lab/workload/load_meter.h"

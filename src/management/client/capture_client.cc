@@ -22,7 +22,8 @@ void ForEachIpPacket(Bytes record, Visitor visit) {
   const std::optional<DataRecord> data = ParseDataRecord(*routed);
   if (!data || data->ip_packet.empty()) return;
   std::vector<uint8_t> frame(kEthernetHeaderSize + data->ip_packet.size());
-  StoreInteger<uint16_t>(&frame[kEthernetHeaderSize - sizeof kIpv4EtherType], kIpv4EtherType);
+  StoreInteger<uint16_t>(&frame[kEthernetHeaderSize - sizeof kIpv4EtherType],
+                         GetEtherType(data->ip_packet.data()));
   std::ranges::copy(data->ip_packet, frame.begin() + kEthernetHeaderSize);
   ForEachFrame(frame, data->header.packet_count,
                [&](Bytes bytes) { visit(bytes.subspan(kEthernetHeaderSize)); });

@@ -81,7 +81,7 @@ std::set<std::string> ListRoutedNetworks(const Topology& topology, HostIndex hos
   }
   for (const HostPrefix& prefix : addresses.prefixes) {
     if (!ports.contains(addresses.GetHostIndex(prefix.host))) {
-      networks.insert(FormatIpv4Network({prefix.address, prefix.length}));
+      networks.insert(FormatIpPrefix(prefix.prefix()));
     }
     // The host that owns 0.0.0.0/0 is the fabric's way out.
     if (prefix.length == 0) needs_default_route = false;
@@ -101,11 +101,10 @@ std::set<std::string> ListDeferredNetworks(const AddressPlan& addresses,
       continue;
     }
     // The default route follows the removal of 0.0.0.0/0.
-    networks.insert(FormatIpv4Network({lost.address, lost.length}));
+    networks.insert(FormatIpPrefix(lost.prefix()));
     for (const HostPrefix& prefix : addresses.prefixes) {
-      if (((prefix.address ^ lost.address) & GetNetmask(std::min(prefix.length, lost.length))) ==
-          0) {
-        networks.insert(FormatIpv4Network({prefix.address, prefix.length}));
+      if (prefix.prefix().Contains(lost.address) || lost.prefix().Contains(prefix.address)) {
+        networks.insert(FormatIpPrefix(prefix.prefix()));
       }
     }
   }
@@ -116,7 +115,7 @@ std::set<SourcePrefix> ListSources(const AddressPlan& addresses, HostLocation ho
   std::set<SourcePrefix> sources = {{addresses.GetHostAddress(host), 32}};
   for (const std::vector<HostPrefix>* list : {&addresses.prefixes, &addresses.sources}) {
     for (const HostPrefix& prefix : *list) {
-      if (prefix.host == host) sources.insert({prefix.address, prefix.length});
+      if (prefix.host == host) sources.insert({prefix.address.ipv4(), prefix.length});
     }
   }
   return sources;

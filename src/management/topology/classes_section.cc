@@ -12,7 +12,7 @@
 namespace suvi {
 namespace {
 
-using AddressRange = ValueRange<Ipv4Address>;
+using AddressRange = ValueRange<IpAddress>;
 
 // Accepts "N" and "N-M".
 template <typename Value>
@@ -23,18 +23,38 @@ ValueRange<Value> ParseRange(std::string_view text, Value minimum, Value maximum
   return {first, static_cast<Value>(ParseInteger(text.substr(dash + 1), first, maximum))};
 }
 
+// `range` begins no earlier than `previous`.
+bool CanMerge(ValueRange<uint16_t> previous, ValueRange<uint16_t> range) {
+  return range.first <= previous.last + 1;
+}
+
+bool CanMerge(AddressRange previous, AddressRange range) {
+  return range.first <= previous.last || range.first.value() == previous.last.value() + 1;
+}
+
 template <typename Value>
 void MergeRanges(std::vector<ValueRange<Value>>& ranges) {
   std::ranges::sort(ranges);
   std::vector<ValueRange<Value>> merged_ranges;
   for (const ValueRange<Value>& range : ranges) {
-    if (!merged_ranges.empty() && range.first <= uint64_t{merged_ranges.back().last} + 1) {
+    if (!merged_ranges.empty() && CanMerge(merged_ranges.back(), range)) {
       merged_ranges.back().last = std::max(merged_ranges.back().last, range.last);
     } else {
       merged_ranges.push_back(range);
     }
   }
   ranges = std::move(merged_ranges);
+}
+
+// No routable IPv6 address is in ::/64. A range leaves that out, since it holds the IPv4 addresses.
+AddressRange ParseAddressRange(std::string_view text) {
+  const auto [address, length] = ParseIpPrefix(text);
+  const IpAddress last = address.GetLastOfPrefix(length);
+  if (address.is_ipv4()) return {address, last};
+  if (last.high == 0) {
+    throw InputError(fmt::format("{} holds no address that a router may forward", Quote(text)));
+  }
+  return {std::max(address, IpAddress::FromHalves(1, 0)), last};
 }
 
 uint8_t ParseProtocol(std::string_view text) {
@@ -73,18 +93,23 @@ void AddHosts(std::string_view text, const Topology& topology, const NameIndex& 
   }
   const HostLocation first = GetHostLocation(topology, hosts.first);
   const HostLocation last = GetHostLocation(topology, hosts.last);
+  const auto add_ports = [&](HostLocation first_host, HostLocation last_host) {
+    addresses.push_back({plan.GetHostAddress(first_host), plan.GetHostAddress(last_host)});
+    if (!plan.has_ipv6()) return;
+    const IpPrefix last_prefix = plan.GetPortPrefix(last_host);
+    addresses.push_back({plan.GetPortPrefix(first_host).address,
+                         last_prefix.address.GetLastOfPrefix(last_prefix.length)});
+  };
   if (!plan.host_indexes.empty()) {
     for (HostIndex host = hosts.first; host <= hosts.last; ++host) {
-      const Ipv4Address address = plan.GetHostAddress(GetHostLocation(topology, host));
-      addresses.push_back({address, address});
+      add_ports(GetHostLocation(topology, host), GetHostLocation(topology, host));
     }
     return;
   }
   for (RackId rack = first.rack; rack <= last.rack; ++rack) {
     const HostPortIndex first_port = rack == first.rack ? first.port : 0;
     const HostPortIndex last_port = rack == last.rack ? last.port : plan.GetHostCount(rack) - 1;
-    addresses.push_back(
-        {plan.GetHostAddress({rack, first_port}), plan.GetHostAddress({rack, last_port})});
+    add_ports({rack, first_port}, {rack, last_port});
   }
 }
 
@@ -111,11 +136,10 @@ ClassRule ReadRule(const YamlValue& item, const Topology& topology, TrafficClass
   };
   for (const YamlValue& host : get_items("hosts")) {
     host.Parse([&](std::string_view text) { AddHosts(text, topology, names, rule.addresses); });
-    if (rule.addresses.size() > kMaxRackCount * kMaxHostsPerRack) check_range_count();
+    if (rule.addresses.size() > 2 * kMaxRackCount * kMaxHostsPerRack) check_range_count();
   }
   for (const YamlValue& entry : get_items("prefixes")) {
-    const Ipv4Network prefix = entry.Parse(ParseIpv4Prefix);
-    rule.addresses.push_back({prefix.address, prefix.address | ~GetNetmask(prefix.prefix_length)});
+    rule.addresses.push_back(entry.Parse(ParseAddressRange));
   }
   for (const YamlValue& entry : get_items("ports")) {
     rule.ports.push_back(entry.Parse(ParseRange<uint16_t>, 1, UINT16_MAX));
@@ -134,12 +158,17 @@ ClassRule ReadRule(const YamlValue& item, const Topology& topology, TrafficClass
 std::string FormatRule(const ClassRule& rule) {
   std::vector<std::string> prefixes;
   for (const auto& [first, last] : rule.addresses) {
-    for (uint64_t address = first; address <= last;) {
-      const int host_bit_count = std::min(std::countr_zero(address),
-                                          static_cast<int>(std::bit_width(last - address + 1)) - 1);
-      prefixes.push_back(
-          FormatIpv4Network({static_cast<Ipv4Address>(address), 32 - host_bit_count}));
-      address += uint64_t{1} << host_bit_count;
+    for (IpAddress address = first == IpAddress::FromHalves(1, 0) && last.high > 1 ? IpAddress()
+                                                                                   : first;
+         ;) {
+      int length = 0;
+      while (address.GetFirstOfPrefix(length) != address ||
+             address.GetLastOfPrefix(length) > last) {
+        ++length;
+      }
+      prefixes.push_back(FormatIpPrefix({address, length}));
+      if (address.GetLastOfPrefix(length) == last) break;
+      address = IpAddress::FromValue(address.GetLastOfPrefix(length).value() + 1);
     }
   }
   std::vector<std::string> ports;

@@ -29,7 +29,7 @@ std::set<HostIndex> ListReferencedHosts(const Topology& topology) {
     hosts.insert(server.hosts.begin(), server.hosts.end());
   for (const ClassRule& rule : topology.classes.rules) {
     for (const auto& [first, last] : rule.addresses) {
-      for (const Ipv4Address address : {first, last}) {
+      for (const IpAddress address : {first, last}) {
         if (const auto host = addresses.FindHost(address))
           hosts.insert(addresses.GetHostIndex(*host));
       }

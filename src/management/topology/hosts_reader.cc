@@ -27,17 +27,21 @@ std::string ParseHostName(std::string_view text) {
 }
 
 void AddPrefix(std::string_view text, AddressPlan& addresses, HostLocation host, bool is_routed) {
-  const Ipv4Network prefix = ParseIpv4Prefix(text);
-  const Ipv4Address last_address = prefix.address | ~GetNetmask(prefix.prefix_length);
-  const std::string name = FormatIpv4Network(prefix);
+  const IpPrefix prefix = ParseIpPrefix(text);
+  const IpAddress last_address = prefix.address.GetLastOfPrefix(prefix.length);
+  const std::string name = FormatIpPrefix(prefix);
+  if (!prefix.address.is_ipv4() && !addresses.has_ipv6()) {
+    throw InputError(fmt::format("{} is an IPv6 prefix, but the file has no network6", name));
+  }
   if (addresses.IsInRackSubnet(prefix.address) && addresses.IsInRackSubnet(last_address)) {
     throw InputError(fmt::format("{} lies within the racks' own subnets", name));
   }
-  if (prefix.prefix_length >= 3 &&
-      (IsLoopback(prefix.address) || !(IsUnicast(prefix.address) || IsUnicast(last_address)))) {
+  // Only a shorter prefix can have routable addresses between two ends that are not.
+  const int min_length = prefix.address.is_ipv4() ? 3 : 8;
+  if (prefix.length >= min_length && !IsRoutable(prefix.address) && !IsRoutable(last_address)) {
     throw InputError(fmt::format("{} holds no address that a router may forward", name));
   }
-  const HostPrefix entry{prefix.address, prefix.prefix_length, host};
+  const HostPrefix entry{prefix.address, prefix.length, host};
   if (!(is_routed ? addresses.AddPrefix(entry) : addresses.AddSource(entry))) {
     throw InputError(fmt::format("{} is listed twice", name));
   }

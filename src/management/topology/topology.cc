@@ -9,6 +9,7 @@
 namespace suvi {
 namespace {
 
+constexpr int kMinNetwork6Length = 8;
 constexpr int kDefaultRackPrefixLength = 24;
 // The subnet's own address, the gateway and the broadcast address.
 constexpr size_t kReservedAddressesPerRack = 3;
@@ -49,23 +50,21 @@ Duration ComputeWorstPathCostFrom(const Topology& topology, std::span<const Dura
   return *std::max_element(costs.data(), costs.data() + topology.addresses.rack_count());
 }
 
-}  // namespace
-
-Ipv4Network ParseIpv4Prefix(std::string_view text) {
-  const size_t slash = text.find('/');
-  if (slash == std::string_view::npos) {
-    throw InputError(fmt::format("expected a network such as 10.0.0.0/8, got {}", Quote(text)));
-  }
-  const Ipv4Network network{ParseIpv4Address(text.substr(0, slash)),
-                            static_cast<int>(ParseInteger(text.substr(slash + 1), 0, 32))};
-  if ((network.address & ~GetNetmask(network.prefix_length)) != 0) {
-    throw InputError(fmt::format("{} has bits set beyond its prefix", Quote(text)));
-  }
-  return network;
+size_t GetLargestRackSize(const Topology& topology) {
+  size_t size = 0;
+  for (const TopologySwitch& entry : topology.switches)
+    size = std::max(size, entry.host_ports.size());
+  return size;
 }
 
+}  // namespace
+
 Ipv4Network ParseIpv4Network(std::string_view text) {
-  const Ipv4Network network = ParseIpv4Prefix(text);
+  const IpPrefix prefix = ParseIpPrefix(text);
+  if (!prefix.address.is_ipv4()) {
+    throw InputError(fmt::format("expected an IPv4 network, got {}", Quote(text)));
+  }
+  const Ipv4Network network{prefix.address.ipv4(), prefix.length};
   if (network.prefix_length < 8 || network.prefix_length > 30) {
     throw InputError(fmt::format("expected a prefix length from 8 to 30, got {}", Quote(text)));
   }
@@ -122,10 +121,7 @@ void AddLink(Topology& topology, SwitchId first, SwitchId second, Rate rate, Dur
 void AssignHostAddresses(Topology& topology, Ipv4Network network) {
   AddressPlan& plan = topology.addresses;
   if (plan.rack_count() == 0) throw InputError("no switch has hosts");
-  size_t largest_rack_size = 0;
-  for (const TopologySwitch& entry : topology.switches) {
-    largest_rack_size = std::max(largest_rack_size, entry.host_ports.size());
-  }
+  const size_t largest_rack_size = GetLargestRackSize(topology);
   const int rack_bit_count = std::bit_width(plan.rack_count() - 1);
   const int host_bit_count = std::bit_width(largest_rack_size + kReservedAddressesPerRack - 1);
   if (network.prefix_length + rack_bit_count + host_bit_count > 32) {
@@ -138,6 +134,30 @@ void AssignHostAddresses(Topology& topology, Ipv4Network network) {
   plan.network = network.address;
   plan.rack_prefix_length =
       std::max(kDefaultRackPrefixLength, network.prefix_length + rack_bit_count);
+}
+
+void AssignIpv6Addresses(Topology& topology, IpPrefix network6) {
+  AddressPlan& plan = topology.addresses;
+  const std::string name = FormatIpPrefix(network6);
+  if (network6.address.is_ipv4()) throw InputError("expected an IPv6 network, got " + name);
+  if (network6.length < kMinNetwork6Length || !IsRoutable(network6.address) ||
+      !IsRoutable(network6.address.GetLastOfPrefix(network6.length))) {
+    throw InputError(fmt::format(
+        "{} is not a network that hosts can route to; choose one such as fd00:5::/48", name));
+  }
+  const size_t largest_rack_size = GetLargestRackSize(topology);
+  const int rack_bit_count = std::bit_width(plan.rack_count() - 1);
+  const int port_bit_count = std::bit_width(largest_rack_size - 1);
+  const int max_length = AddressPlan::kPortPrefixLength - rack_bit_count - port_bit_count;
+  if (network6.length > max_length) {
+    throw InputError(
+        fmt::format("{} is too small for {} racks of {} hosts, since each host has a /64; choose a "
+                    "/{} or larger",
+                    name, plan.rack_count(), largest_rack_size, max_length));
+  }
+  plan.network6 = network6;
+  plan.rack_prefix_length6 =
+      std::max(AddressPlan().rack_prefix_length6, network6.length + rack_bit_count);
 }
 
 Duration ComputeWorstPathCost(const Topology& topology, std::span<const Duration> link_costs) {

@@ -80,8 +80,6 @@ inline constexpr uint16_t kDefaultBasePort = 11000;
 inline constexpr MachineAddress kLoopbackAddress = 0x7f000001;
 inline constexpr Duration kDefaultLinkDelay = std::chrono::microseconds(100);
 
-// Accepts any prefix length.
-Ipv4Network ParseIpv4Prefix(std::string_view text);
 // Accepts only a network that can hold the hosts' addresses.
 Ipv4Network ParseIpv4Network(std::string_view text);
 std::string FormatIpv4Network(Ipv4Network network);
@@ -95,6 +93,10 @@ SwitchId AddSwitch(Topology& topology, std::string name, size_t host_count = 0, 
 void AddLink(Topology& topology, SwitchId first, SwitchId second, Rate rate, Duration delay);
 // Gives each rack a /24, or the largest smaller subnet with which all racks fit in `network`.
 void AssignHostAddresses(Topology& topology, Ipv4Network network = {});
+
+// Gives each host port a /64 of `network6`, and each rack a /56 or, if those do not fit, the
+// largest smaller subnet. Call it after AssignHostAddresses.
+void AssignIpv6Addresses(Topology& topology, IpPrefix network6);
 
 // Returns the largest sum of `link_costs`, indexed like Topology::links, along any minimum-hop path
 // between two racks. Throws InputError unless each rack reaches each switch within

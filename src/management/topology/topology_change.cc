@@ -262,11 +262,11 @@ std::vector<std::pair<std::string, std::string>> DescribeParts(const Topology& t
                        fmt::format("hosts {}", fmt::join(server.hosts, ", ")));
   }
   for (const HostPrefix& prefix : topology.addresses.prefixes) {
-    parts.emplace_back("prefix " + FormatIpv4Network({prefix.address, prefix.length}),
+    parts.emplace_back("prefix " + FormatIpPrefix(prefix.prefix()),
                        fmt::format("host {}", topology.addresses.GetHostIndex(prefix.host)));
   }
   for (const auto& [address, length, host] : topology.addresses.sources) {
-    parts.emplace_back(fmt::format("source {} of host {}", FormatIpv4Network({address, length}),
+    parts.emplace_back(fmt::format("source {} of host {}", FormatIpPrefix({address, length}),
                                    topology.addresses.GetHostIndex(host)),
                        "permitted");
   }

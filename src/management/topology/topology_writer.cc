@@ -77,10 +77,10 @@ std::string FormatHostsSection(const Topology& topology) {
   for (const auto& [host, name] : topology.host_names) hosts[host];
   const AddressPlan& addresses = topology.addresses;
   for (const auto& [address, length, host] : addresses.prefixes) {
-    hosts[addresses.GetHostIndex(host)].prefixes.push_back(FormatIpv4Network({address, length}));
+    hosts[addresses.GetHostIndex(host)].prefixes.push_back(FormatIpPrefix({address, length}));
   }
   for (const auto& [address, length, host] : addresses.sources) {
-    hosts[addresses.GetHostIndex(host)].sources.push_back(FormatIpv4Network({address, length}));
+    hosts[addresses.GetHostIndex(host)].sources.push_back(FormatIpPrefix({address, length}));
   }
   std::string text = hosts.empty() ? "" : "hosts:\n";
   for (const auto& [host, lists] : hosts) {

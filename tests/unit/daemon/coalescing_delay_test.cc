@@ -41,7 +41,7 @@ class CoalescingDelayTest : public testing::Test, private SwitchOutput {
     frame[sizeof(MacAddress)] = 2;
     StoreInteger<uint32_t>(&frame[26], 0xc6120000 + source);
     StoreInteger<uint32_t>(&frame[30], 0xc6120000 + destination);
-    SetIpv4Size(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
+    SetIpSize(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
     return frame;
   }
 

@@ -38,7 +38,7 @@ double MeasureAdmittedFraction(bool is_tap, size_t payload_size) {
   StoreInteger<uint32_t>(&frame[kEthernetHeaderSize + offsetof(iphdr, saddr)], 0xc6120002);
   StoreInteger<uint32_t>(&frame[kEthernetHeaderSize + offsetof(iphdr, daddr)], 0xc6120003);
   const size_t ip_size = frame.size() - kEthernetHeaderSize;
-  SetIpv4Size(&frame[kEthernetHeaderSize], ip_size);
+  SetIpSize(&frame[kEthernetHeaderSize], ip_size);
   for (int batch = 0; batch < 2; ++batch, now += lateness) {
     tor.BeginBatch(now, lateness);
     while (tor.CanReadFrame(0)) tor.HandleFrame(0, frame, now - lateness);

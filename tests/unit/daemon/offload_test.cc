@@ -125,7 +125,7 @@ TEST(FrameSegmenterTest, ChecksumHasTheFinalDestinationOfASourceRoute) {
   const auto add_source_route = [](Frame frame) {
     frame.insert(frame.begin() + 30, {198, 18, 9, 9, IPOPT_NOP, IPOPT_LSRR, 7, 4});
     frame[kEthernetHeaderSize] += 2;
-    SetIpv4Size(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
+    SetIpSize(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
     return frame;
   };
   Frame buffer = BuildFrame({.payload_size = 1500});
@@ -233,7 +233,7 @@ RC_GTEST_PROP(FrameCoalescerTest, KeepsEachFlowsFramesAndOrder, ()) {
     std::map<Frame, std::vector<Frame>> flows;
     for (const Frame& frame : list) {
       Frame key(&frame[26], &frame[kTestTcpOffset + 4]);
-      key.push_back(ParseIpv4Frame(frame).has_value() ? 1 : 0);
+      key.push_back(ParseIpFrame(frame).has_value() ? 1 : 0);
       flows[key].push_back(frame);
     }
     return flows;

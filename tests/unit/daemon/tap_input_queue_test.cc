@@ -35,7 +35,7 @@ class TapInputQueueTest : public testing::Test {
       if (!frame) break;
       storage_.CountFrame();
       ids.push_back(LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]));
-      if ((ParseIpv4Frame(*frame).value().bytes()[1] & 3) == 3) ++marked_count_;
+      if ((ParseIpFrame(*frame).value().bytes()[1] & 3) == 3) ++marked_count_;
     }
     return ids;
   }
@@ -46,7 +46,7 @@ class TapInputQueueTest : public testing::Test {
     for (int index = 0; index < 100; ++index) Push(segment);
     for (; !PopIds(1).empty(); now_ += 1ms) {
       if (!is_rejected) continue;
-      rejected_hash_ = HashFlow(GetFlowKey(ParseIpv4Frame(BuildFrame(segment)).value()));
+      rejected_hash_ = HashFlow(GetFlowKey(ParseIpFrame(BuildFrame(segment)).value()));
       EXPECT_THAT(PopIds(), testing::IsEmpty());
       rejected_hash_.reset();
     }
@@ -190,7 +190,7 @@ TEST_F(TapInputQueueTest, NextQueueHasTheFramesThatTheCoreDidNotTake) {
 }
 
 TEST_F(TapInputQueueTest, RejectedFlowWaitsWithoutLossWhileOthersPass) {
-  rejected_hash_ = HashFlow(GetFlowKey(ParseIpv4Frame(BuildFrame({})).value()));
+  rejected_hash_ = HashFlow(GetFlowKey(ParseIpFrame(BuildFrame({})).value()));
   for (const uint16_t id : {1, 2}) Push({.id = id});
   for (const uint16_t id : {3, 4, 5}) Push({.port = 2, .id = id});
   EXPECT_THAT(PopIds(), ElementsAre(3, 4, 5));
@@ -260,7 +260,7 @@ int MeasureFragmentDistance(TapInputQueue::Limits limits, int protocol_count, in
   const auto pop_frames = [&](int count) {
     for (std::optional<Bytes> frame; count-- > 0 && (frame = queue.Pop({})); ++position) {
       storage.CountFrame();
-      const std::pair key(GetFlowKey(ParseIpv4Frame(*frame).value()).protocol,
+      const std::pair key(GetFlowKey(ParseIpFrame(*frame).value()).protocol,
                           LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]));
       int& last_position = last_positions.try_emplace(key, position).first->second;
       max_distance = std::max(max_distance, position - std::exchange(last_position, position));

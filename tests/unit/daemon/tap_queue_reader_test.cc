@@ -53,7 +53,7 @@ class TapQueueReaderTest : public testing::Test {
     for (std::optional<Bytes> frame;
          reader_->ReadQueues(), frames.size() < count && (frame = input_.Pop({}));) {
       storage_.CountFrame();
-      frames.emplace_back(ParseIpv4Frame(*frame).value().protocol(),
+      frames.emplace_back(ParseIpFrame(*frame).value().protocol(),
                           LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]));
     }
     return frames;
@@ -122,7 +122,7 @@ TEST(OpenDatagramsTest, OtherQueuesYieldToAnIncompleteDatagramUntilItExpires) {
   OpenDatagrams datagrams;
   const auto add_fragment = [&](size_t queue_index, size_t destination, int index) {
     const Frame frame = BuildFrame(MakeFragment(queue_index, /*id=*/1, index, /*count=*/100));
-    datagrams.AddFragment(ParseIpv4Frame(frame).value(), queue_index, destination, {});
+    datagrams.AddFragment(ParseIpFrame(frame).value(), queue_index, destination, {});
   };
   add_fragment(/*queue_index=*/3, /*destination=*/0, /*index=*/0);
   for (int index = 0; index < 60; ++index) add_fragment(4, /*destination=*/1, index);

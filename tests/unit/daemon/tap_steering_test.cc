@@ -24,7 +24,7 @@ Frame BuildUdpFrame(Ipv4Address destination, TestSegment segment) {
   segment.payload_size = 0;
   Frame frame = BuildFrame(segment);
   StoreInteger<uint32_t>(&frame[kEthernetHeaderSize + 16], destination);
-  SetIpv4Size(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
+  SetIpSize(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
   return frame;
 }
 
@@ -97,7 +97,7 @@ TEST_F(TapSteeringTest, TcpQueueIsThatOfTheClassPlan) {
                                 .type_of_service = static_cast<uint8_t>(random_.DrawBelow(256))});
       StoreInteger<uint32_t>(&frame[kEthernetHeaderSize + 16],
                              kHostAddress + random_.DrawBelow(12));
-      SetIpv4Size(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
+      SetIpSize(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
       const size_t queue_index = SelectQueue(frame);
       ASSERT_EQ(queue_index, kTcpQueue + GetQueueOffset(classes.ClassifyFrame(frame)));
       TakeFrame(queue_index, frame);

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/memory_map.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 #include "test_context.h"
 
 namespace suvi {

@@ -17,7 +17,7 @@ SourcePermits& GetPermits(const Fabric& fabric, SwitchId id) {
 // `other`.
 std::vector<HostPrefix> ListLostPrefixes(const AddressPlan& plan, const AddressPlan& other) {
   if (plan.prefixes == other.prefixes) return {};
-  std::map<std::pair<int, Ipv4Address>, HostLocation> owners;
+  std::map<std::pair<int, IpAddress>, HostLocation> owners;
   for (const HostPrefix& prefix : plan.prefixes)
     owners[{prefix.length, prefix.address}] = prefix.host;
   auto removed_owners = owners;
@@ -26,7 +26,7 @@ std::vector<HostPrefix> ListLostPrefixes(const AddressPlan& plan, const AddressP
     removed_owners.erase({prefix.length, prefix.address});
     auto owner = owners.end();
     for (int length = prefix.length; length >= 0 && owner == owners.end(); --length) {
-      owner = owners.find({length, prefix.address & GetNetmask(length)});
+      owner = owners.find({length, prefix.address.GetFirstOfPrefix(length)});
     }
     if (owner == owners.end() || owner->second == prefix.host) continue;
     prefixes.push_back({prefix.address, prefix.length, owner->second});
@@ -49,9 +49,9 @@ std::vector<HostPrefix> ListLostSources(const AddressPlan& plan, const AddressPl
 // If `entries` do not fit, shorter prefixes that cover them are written. An entry that stays keeps
 // its index, because the switch reads them meanwhile.
 void WriteEntries(std::set<SourcePermits::Entry> entries, SourcePermits& permits) {
-  for (uint16_t max_length = 31; entries.size() > permits.entries.size(); --max_length) {
+  for (uint16_t max_length = 127; entries.size() > permits.entries.size(); --max_length) {
     for (const auto& [address, length, port] : std::exchange(entries, {})) {
-      entries.insert({address & GetNetmask(max_length), std::min(length, max_length), port});
+      entries.insert({address.GetFirstOfPrefix(max_length), std::min(length, max_length), port});
     }
   }
   std::vector<size_t> free_indexes;

@@ -19,7 +19,7 @@ bool IsErrorSent(Ipv4Address source, Ipv4Address destination) {
   writer.Write<uint32_t>(source);
   writer.Write<uint32_t>(destination);
   StoreInteger<uint16_t>(&packet[10], ComputeChecksum(Bytes(packet).first(kMinIpv4HeaderSize)));
-  const Ipv4Packet cause = Ipv4Packet::Parse(packet).value();
+  const IpPacket cause = IpPacket::Parse(packet).value();
   std::array<uint8_t, 1500> output{};
   return Gateway(addresses, {}, output.size())
              .WriteIcmpError(IcmpError::kHostUnreachable, cause, output.data()) > 0;

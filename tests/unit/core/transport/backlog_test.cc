@@ -125,7 +125,7 @@ TEST(BacklogTest, BacklogOfLargerBuffersDoesNotPauseItsPort) {
   SwitchConfig config = MakeTestConfig();
   AnonymousCustodyMemory memory(GetMaxCustodySize(config));
   std::vector<uint8_t> packet(1500, 0x45);
-  SetIpv4Size(packet.data(), packet.size());
+  SetIpSize(packet.data(), packet.size());
   for (const size_t packet_count : {20'000, 100}) {
     SwitchContext context(config, *counters, 1, &memory);
     RecordingRouter router(context);
@@ -133,7 +133,7 @@ TEST(BacklogTest, BacklogOfLargerBuffersDoesNotPauseItsPort) {
     ingress.Restore(/*is_expired=*/false);
     for (size_t index = 0; index < packet_count; ++index) {
       ASSERT_TRUE(ingress.ledger().HasCapacity(0)) << index << " of " << packet_count;
-      ingress.AcceptPacket(0, Ipv4Packet::Parse(packet).value(), /*flow_hash=*/1, {1, 0});
+      ingress.AcceptPacket(0, IpPacket::Parse(packet).value(), /*flow_hash=*/1, {1, 0});
       context.now += std::chrono::microseconds(100);
       ingress.Poll();
     }

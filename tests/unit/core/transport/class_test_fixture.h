@@ -99,9 +99,9 @@ class ClassTest : public testing::Test {
   void AcceptPacket(std::vector<uint8_t>& bytes, TrafficClass traffic_class,
                     std::optional<uint32_t> flow_hash) {
     StoreInteger<uint16_t>(&bytes[kNumberOffset], ++packet_number_);
-    SetIpv4Size(bytes.data(), bytes.size());
+    SetIpSize(bytes.data(), bytes.size());
     source_.counters->accepted.Add();
-    const Ipv4Packet packet = Ipv4Packet::Parse(bytes).value();
+    const IpPacket packet = IpPacket::Parse(bytes).value();
     ingress().AcceptPacket(0, packet, flow_hash.value_or(HashFlow(GetFlowKey(packet))), {1, 0},
                            traffic_class);
   }

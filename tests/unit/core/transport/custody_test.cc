@@ -53,9 +53,9 @@ class CustodyTest : public testing::Test {
 
   void AcceptPacket(size_t size) {
     std::vector<uint8_t> packet(size, 0x45);
-    SetIpv4Size(packet.data(), size);
+    SetIpSize(packet.data(), size);
     tor_->custody.transaction().Count(counters_->accepted);
-    tor_->ingress.AcceptPacket(0, Ipv4Packet::Parse(packet).value(), /*flow_hash=*/1, {1, 0});
+    tor_->ingress.AcceptPacket(0, IpPacket::Parse(packet).value(), /*flow_hash=*/1, {1, 0});
   }
 
   // Returns the frames that the copy makes ready.

@@ -9,9 +9,8 @@ constexpr Ipv4Address kPrefix = 0x0a010000;
 void AcceptPacket(Ingress& ingress, HostPortIndex destination_port) {
   std::vector<uint8_t> packet(kMinIpv4HeaderSize, 0x45);
   StoreInteger<uint32_t>(&packet[16], kPrefix + 1);
-  SetIpv4Size(packet.data(), packet.size());
-  ingress.AcceptPacket(0, Ipv4Packet::Parse(packet).value(), /*flow_hash=*/1,
-                       {1, destination_port});
+  SetIpSize(packet.data(), packet.size());
+  ingress.AcceptPacket(0, IpPacket::Parse(packet).value(), /*flow_hash=*/1, {1, destination_port});
 }
 
 // Returns the host port for which a successor holds a packet that was accepted for port 0.

@@ -90,8 +90,8 @@ class RecallScenario {
     packet[8] = 64;
     StoreInteger<uint32_t>(&packet[16], kFirstPrefix + (prefix << 16) + 1);
     StoreInteger<uint32_t>(&packet[kNumberOffset], ++accepted_count);
-    SetIpv4Size(packet.data(), packet.size());
-    ingress_->half.AcceptPacket(0, Ipv4Packet::Parse(packet).value(), /*flow_hash=*/prefix,
+    SetIpSize(packet.data(), packet.size());
+    ingress_->half.AcceptPacket(0, IpPacket::Parse(packet).value(), /*flow_hash=*/prefix,
                                 {1, owners_[prefix]});
   }
 

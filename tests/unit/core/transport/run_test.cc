@@ -16,8 +16,8 @@ std::vector<uint8_t> BuildRun(size_t packet_count, size_t segment_size, size_t l
   run[8] = 64;
   run[9] = IPPROTO_TCP;
   run[32] = 0x50;
-  StoreInteger<uint16_t>(&run[TcpRun::kSegmentSizeOffset], segment_size);
-  SetIpv4Size(run.data(), size);
+  StoreInteger<uint16_t>(&run[kMinIpv4HeaderSize + TcpRun::kSegmentSizeOffset], segment_size);
+  SetIpSize(run.data(), size);
   return run;
 }
 
@@ -25,8 +25,8 @@ Record SendRun(IngressTor& tor, size_t packet_count, size_t segment_size = 1460)
   const std::vector<uint8_t> run = BuildRun(packet_count, segment_size, segment_size);
   EXPECT_TRUE(tor.context.custody->ReserveRunSlot());
   tor.counters->accepted.Add(packet_count);
-  tor.ingress.AcceptPacket(0, Ipv4Packet::Parse(run).value(), /*flow_hash=*/1, {1, 0},
-                           kDefaultClass, packet_count);
+  tor.ingress.AcceptPacket(0, IpPacket::Parse(run).value(), /*flow_hash=*/1, {1, 0}, kDefaultClass,
+                           packet_count);
   return tor.Poll();
 }
 

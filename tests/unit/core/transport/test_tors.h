@@ -117,7 +117,7 @@ struct IngressTor : TestContext {
     packet[8] = 64;
     StoreInteger<uint16_t>(&packet[10], ComputeChecksum(packet));
     counters->accepted.Add();
-    ingress.AcceptPacket(source_port, Ipv4Packet::Parse(packet).value(), /*flow_hash=*/1,
+    ingress.AcceptPacket(source_port, IpPacket::Parse(packet).value(), /*flow_hash=*/1,
                          {1, destination_port});
     return Poll();
   }

@@ -4,7 +4,7 @@
 #include <netinet/tcp.h>
 
 #include "core/runtime/switch_limits.h"
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 #include "lab/sim/test_fabric.h"
 
 namespace suvi {
@@ -123,7 +123,7 @@ class GatewayTest : public testing::Test, private HostDriver {
     Send(kNear, frame);
     const std::vector<Frame> frames = Receive(kNear);
     EXPECT_EQ(frames.size(), 1);
-    const auto packet = Ipv4Packet::Parse(Bytes(frames.at(0)).subspan(kEthernetHeaderSize)).value();
+    const auto packet = IpPacket::Parse(Bytes(frames.at(0)).subspan(kEthernetHeaderSize)).value();
     EXPECT_EQ(packet.source(), gateway_);
     EXPECT_EQ(packet.destination(), near_);
     EXPECT_EQ(ComputeChecksum(packet.payload()), 0);
@@ -170,7 +170,7 @@ TEST_F(GatewayTest, DeliversPureTcpAcksThatWaitedOutAPause) {
   const auto send_segment = [&](size_t payload_size, uint8_t flags) {
     Frame frame = BuildPing(near_, far_, kMinIpv4HeaderSize + sizeof(tcphdr) + payload_size);
     frame[kEthernetHeaderSize + 9] = IPPROTO_TCP;
-    SetIpv4Size(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
+    SetIpSize(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
     StoreInteger<uint16_t>(&frame[kIcmpOffset + 12], 5 << 12 | flags);
     Send(kNear, frame);
   };

@@ -1,7 +1,7 @@
 // One-way delay against packet size, compared with a store-and-forward model of the links.
 #include <netinet/in.h>
 
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 #include "lab/sim/test_fabric.h"
 
 namespace suvi {

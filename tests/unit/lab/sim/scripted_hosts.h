@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 #include "lab/sim/simulated_fabric.h"
 
 namespace suvi {
@@ -59,7 +59,7 @@ class ScriptedHosts : private HostDriver {
                            topology.addresses.GetHostAddress(GetHostLocation(topology, source)));
     StoreInteger<uint32_t>(
         header + 16, topology.addresses.GetHostAddress(GetHostLocation(topology, destination)));
-    SetIpv4Size(header, kFrameSize - kEthernetHeaderSize);
+    SetIpSize(header, kFrameSize - kEthernetHeaderSize);
     StoreInteger<uint32_t>(&frame[kPayloadOffset], source);
     StoreInteger<uint32_t>(&frame[kPayloadOffset + 4], number);
     return frame;

@@ -75,8 +75,8 @@ TEST(ClassesSectionTest, FirstFragmentHasTheClassOfTheOthers) {
     StoreInteger<uint16_t>(&bytes[6], fragment_field);
     bytes[9] = IPPROTO_UDP;
     StoreInteger<uint16_t>(&bytes[22], 4791);
-    SetIpv4Size(bytes.data(), bytes.size());
-    return plan.Classify(Ipv4Packet::Parse(bytes).value());
+    SetIpSize(bytes.data(), bytes.size());
+    return plan.Classify(IpPacket::Parse(bytes).value());
   };
   EXPECT_EQ(classify_udp(0), kTrainingClass);
   EXPECT_EQ(classify_udp(0x2000), kDefaultClass);

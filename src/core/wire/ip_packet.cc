@@ -1,5 +1,6 @@
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 
+#include <netinet/icmp6.h>
 #include <netinet/ip.h>
 
 namespace suvi {
@@ -62,15 +63,79 @@ uint16_t ComputeChecksum(Bytes data, uint32_t initial_sum) {
   return ConvertByteOrder(FoldSum((sum >> 32) + (sum >> 16 & 0xffff) + (sum & 0xffff)));
 }
 
-std::optional<Ipv4Packet> Ipv4Packet::Parse(Bytes bytes) {
-  if (bytes.size() < kMinIpv4HeaderSize || bytes[0] >> 4 != 4) return std::nullopt;
-  const size_t header_size = Ipv4Packet(bytes).header_size();
+std::optional<IpPacket> IpPacket::Parse(Bytes bytes) {
+  if (bytes.size() < kMinIpv4HeaderSize) return std::nullopt;
+  if (bytes[0] >> 4 != 4) return ParseIpv6(bytes);
+  const size_t header_size = (bytes[0] & 0x0fU) * size_t{4};
   const size_t size = LoadInteger<uint16_t>(&bytes[2]);
   if (header_size < kMinIpv4HeaderSize || size < header_size || size > bytes.size() ||
       ComputeChecksum(bytes.first(header_size)) != 0) {
     return std::nullopt;
   }
-  return Ipv4Packet(bytes.first(size));
+  IpPacket packet(bytes.data(), size, header_size, bytes[9]);
+  if (const auto field = LoadInteger<uint16_t>(&bytes[6]); (field & (IP_MF | IP_OFFMASK)) != 0) {
+    packet.fragment_flags_ =
+        ((field & IP_OFFMASK) != 0 ? kIsLater : 0) | ((field & IP_MF) != 0 ? kHasMore : 0);
+  }
+  return packet;
+}
+
+std::optional<IpPacket> IpPacket::ParseIpv6(Bytes bytes) {
+  constexpr size_t kUnitSize = 8;
+  const uint8_t* data = bytes.data();
+  if (bytes.size() < kIpv6HeaderSize || !IsIpv6(data) || GetIpSize(data) > bytes.size() ||
+      GetSourceAddress(data).is_ipv4() || GetDestinationAddress(data).is_ipv4()) {
+    return std::nullopt;
+  }
+  IpPacket packet(data, GetIpSize(data), kIpv6HeaderSize, GetNextHeader(data));
+  // A Fragment header with no offset and no M flag leaves a whole packet (RFC 6946).
+  for (size_t count = 0; IsExtensionHeader(packet.protocol_) && !packet.is_fragment(); ++count) {
+    const Bytes header = packet.payload();
+    // Hop-by-Hop Options must come first (RFC 8200, section 4.1).
+    if (count == kMaxExtensionHeaderCount || header.size() < kUnitSize ||
+        (count > 0 && packet.protocol_ == IPPROTO_HOPOPTS)) {
+      return std::nullopt;
+    }
+    size_t size = kUnitSize;
+    if (packet.protocol_ == IPPROTO_FRAGMENT) {
+      const auto field = LoadInteger<uint16_t>(&header[2]);
+      packet.fragment_flags_ = (field >> 3 != 0 ? kIsLater : 0) | ((field & 1) != 0 ? kHasMore : 0);
+    } else {
+      size += header[1] * kUnitSize;
+      if (size > header.size()) return std::nullopt;
+    }
+    packet.protocol_ = header[0];
+    packet.header_size_ += size;
+  }
+  return packet;
+}
+
+bool IsNeighborDiscovery(Bytes bytes) {
+  return bytes.size() > kIpv6HeaderSize && bytes[6] == IPPROTO_ICMPV6 &&
+         bytes[kIpv6HeaderSize] >= ND_ROUTER_SOLICIT && bytes[kIpv6HeaderSize] <= ND_REDIRECT;
+}
+
+std::optional<IpPacket> ParseIpFrame(Bytes frame) {
+  if (frame.size() <= kEthernetHeaderSize) return std::nullopt;
+  const Bytes bytes = frame.subspan(kEthernetHeaderSize);
+  if (LoadInteger<uint16_t>(&frame[12]) != GetEtherType(bytes.data()) ||
+      (IsIpv6(bytes.data()) && IsNeighborDiscovery(bytes))) {
+    return std::nullopt;
+  }
+  return IpPacket::Parse(bytes);
+}
+
+size_t WriteIpv6Header(IpAddress source, IpAddress destination, uint8_t protocol,
+                       size_t payload_size, uint8_t* output, uint8_t hop_limit) {
+  ByteWriter writer(output);
+  writer.Write<uint32_t>(0x6000'0000);  // Version 6, no class, no flow label.
+  writer.Write<uint16_t>(payload_size);
+  writer.Write<uint8_t>(protocol);
+  writer.Write<uint8_t>(hop_limit);
+  for (const uint64_t half : {source.high, source.low, destination.high, destination.low}) {
+    writer.Write<uint64_t>(half);
+  }
+  return kIpv6HeaderSize + payload_size;
 }
 
 size_t WriteIpv4Header(Ipv4Address source, Ipv4Address destination, uint8_t protocol,
@@ -96,21 +161,29 @@ size_t FinishIcmpPacket(Ipv4Address source, Ipv4Address destination, size_t icmp
   return WriteIpv4Header(source, destination, IPPROTO_ICMP, icmp_size, output);
 }
 
+uint32_t SumPseudoHeader(const uint8_t* header, uint8_t protocol, size_t size) {
+  const uint16_t address_sum =
+      ~ComputeChecksum(IsIpv6(header) ? Bytes(header + 8, 32) : Bytes(header + 12, 8));
+  return address_sum + protocol + size;
+}
+
 void DecrementTtl(uint8_t* header) {
+  if (IsIpv6(header)) return StoreInteger<uint8_t>(header + 7, header[7] - 1);
   ReplaceWord(header, 8, LoadInteger<uint16_t>(header + 8) - 0x100);
 }
 
-void SetIpv4Size(uint8_t* header, size_t packet_size) {
+void SetIpSize(uint8_t* header, size_t packet_size) {
+  if (IsIpv6(header)) return StoreInteger<uint16_t>(header + 4, packet_size - kIpv6HeaderSize);
   StoreInteger<uint16_t>(header + 2, packet_size);
   StoreInteger<uint16_t>(header + kChecksumOffset, 0);
   StoreInteger<uint16_t>(header + kChecksumOffset,
                          ComputeChecksum({header, (header[0] & 0x0fU) * size_t{4}}));
 }
 
-bool IsEcnCapable(const uint8_t* header) { return (header[1] & kEcnMask) != 0; }
-
 void MarkCongestion(uint8_t* header) {
-  if (IsEcnCapable(header)) ReplaceWord(header, 0, LoadInteger<uint16_t>(header) | kEcnMask);
+  if (!IsEcnCapable(header)) return;
+  if (IsIpv6(header)) return StoreInteger<uint8_t>(header + 1, header[1] | kEcnMask << 4);
+  ReplaceWord(header, 0, LoadInteger<uint16_t>(header) | kEcnMask);
 }
 
 }  // namespace suvi

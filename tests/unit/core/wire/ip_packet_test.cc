@@ -1,4 +1,4 @@
-#include "core/wire/ipv4.h"
+#include "core/wire/ip_packet.h"
 
 #include <gtest/gtest.h>
 
@@ -32,7 +32,7 @@ TEST(Ipv4Test, HeaderChangesKeepChecksumCorrect) {
     UdpPacket packet = original;
     DecrementTtl(packet.data());
     MarkCongestion(packet.data());
-    ASSERT_EQ(Ipv4Packet::Parse(packet).value().ttl(), original[8] - 1);
+    ASSERT_EQ(IpPacket::Parse(packet).value().ttl(), original[8] - 1);
     ASSERT_EQ(packet[1], (original[1] & 3) == 0 ? original[1] : original[1] | 3);
   }
 }
@@ -40,19 +40,19 @@ TEST(Ipv4Test, HeaderChangesKeepChecksumCorrect) {
 TEST(Ipv4Test, RejectsTruncatedAndCorruptedPackets) {
   Random random(2);
   UdpPacket packet = MakePacket(random, 0);
-  EXPECT_FALSE(Ipv4Packet::Parse(Bytes(packet).first(packet.size() - 1)));
+  EXPECT_FALSE(IpPacket::Parse(Bytes(packet).first(packet.size() - 1)));
   packet[13] ^= 1;
-  EXPECT_FALSE(Ipv4Packet::Parse(packet));
+  EXPECT_FALSE(IpPacket::Parse(packet));
 }
 
 TEST(FlowKeyTest, HasPortsOnlyForWholePackets) {
   Random random(3);
   const UdpPacket whole = MakePacket(random, 0x4000);
-  EXPECT_EQ(GetFlowKey(Ipv4Packet::Parse(whole).value()).source_port,
+  EXPECT_EQ(GetFlowKey(IpPacket::Parse(whole).value()).source_port,
             LoadInteger<uint16_t>(&whole[20]));
   for (const uint16_t fragment_field : {0x2000, 0x0001}) {
     const UdpPacket fragment = MakePacket(random, fragment_field);
-    EXPECT_EQ(GetFlowKey(Ipv4Packet::Parse(fragment).value()).source_port, 0);
+    EXPECT_EQ(GetFlowKey(IpPacket::Parse(fragment).value()).source_port, 0);
   }
 }
 
