@@ -51,7 +51,8 @@ class PcapWriter {
 std::pair<SwitchId, CapturePoint> FindCapturePoint(const Fabric& fabric,
                                                    const std::string& target) {
   const NameIndex names(fabric.topology());
-  if (target.find(':') == std::string::npos) {
+  // An IPv6 address has at least two.
+  if (std::ranges::count(target, ':') != 1) {
     const HostLocation host = GetHostLocation(fabric.topology(), names.GetHost(target));
     if (fabric.IsLocal(host.rack)) return {host.rack, {.is_host_port = true, .port = host.port}};
   } else {

@@ -71,6 +71,9 @@ class GenerateCommand : public Command {
     AddParsedOption(app, "--network", file_.network, ParseIpv4Network,
                     "Addresses of the hosts (default: 198.18.0.0/15)")
         ->type_name("ADDRESS/LENGTH");
+    AddParsedOption(app, "--network6", file_.network6, ParseNetwork6,
+                    "IPv6 addresses of the hosts, such as fd00:5::/48 (default: none)")
+        ->type_name("ADDRESS/LENGTH");
     app.add_option("--machines", machines_, "Place the switches on these machines")
         ->delimiter(',')
         ->type_name("ADDRESS,...");

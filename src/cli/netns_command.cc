@@ -99,6 +99,10 @@ class NetnsCommand : public Command {
                       {"ip", FormatIpv4Address(address)},
                       {"namespace", FindHostNamespace(fabric, host).value()},
                       {"is_connected", fabric.IsHostConnected(host)}});
+      if (topology.addresses.has_ipv6()) {
+        rows.back()["ip6"] =
+            FormatIpAddress(topology.addresses.GetIpv6HostAddress(GetHostLocation(topology, host)));
+      }
       if (topology.servers.empty()) continue;
       const Server* server = FindHostServer(topology, host);
       rows.back()["server"] = server != nullptr ? OrderedJson(server->name) : OrderedJson();

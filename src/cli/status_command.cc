@@ -37,18 +37,26 @@ OrderedJson DescribeSwitch(const Fabric& fabric, SwitchId id) {
 OrderedJson DescribeHost(const Fabric& fabric, HostIndex host) {
   const Topology& topology = fabric.topology();
   const HostLocation location = GetHostLocation(topology, host);
-  return {{"index", host},
-          {"name", GetHostName(topology, host)},
-          {"switch", topology.switches[location.rack].name},
-          {"socket", fabric.IsLocal(location.rack)
-                         ? OrderedJson(fabric.GetHostSocketPath(host).string())
-                         : OrderedJson()},
-          {"ip", FormatIpv4Address(topology.addresses.GetHostAddress(location))},
-          {"prefix_length", topology.addresses.rack_prefix_length},
-          {"gateway_ip", FormatIpv4Address(topology.addresses.GetGatewayAddress(location.rack))},
-          {"gateway_mac", FormatMacAddress(AddressPlan::GetGatewayMac(location.rack))},
-          {"mtu", topology.settings.host_mtu},
-          {"is_connected", fabric.IsHostConnected(host)}};
+  OrderedJson description = {
+      {"index", host},
+      {"name", GetHostName(topology, host)},
+      {"switch", topology.switches[location.rack].name},
+      {"socket", fabric.IsLocal(location.rack)
+                     ? OrderedJson(fabric.GetHostSocketPath(host).string())
+                     : OrderedJson()},
+      {"ip", FormatIpv4Address(topology.addresses.GetHostAddress(location))},
+      {"prefix_length", topology.addresses.rack_prefix_length},
+      {"gateway_ip", FormatIpv4Address(topology.addresses.GetGatewayAddress(location.rack))},
+      {"gateway_mac", FormatMacAddress(AddressPlan::GetGatewayMac(location.rack))},
+      {"mtu", topology.settings.host_mtu},
+      {"is_connected", fabric.IsHostConnected(host)}};
+  if (topology.addresses.has_ipv6()) {
+    description["ip6"] = FormatIpAddress(topology.addresses.GetIpv6HostAddress(location));
+    description["prefix6"] = FormatIpPrefix(topology.addresses.GetPortPrefix(location));
+    description["gateway_ip6"] =
+        FormatIpAddress(topology.addresses.GetIpv6GatewayAddress(location));
+  }
+  return description;
 }
 
 OrderedJson DescribeFabric(const Fabric& fabric) {

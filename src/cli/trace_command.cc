@@ -15,11 +15,12 @@ namespace {
 const std::map<std::string, uint8_t> kProtocols = {
     {"icmp", IPPROTO_ICMP}, {"tcp", IPPROTO_TCP}, {"udp", IPPROTO_UDP}};
 
-// Returns an address that some host owns.
-IpAddress ResolveAddress(const Topology& topology, const std::string& name) {
-  if (name.find('.') == std::string::npos) {
-    const HostIndex host = NameIndex(topology).GetHost(name);
-    return topology.addresses.GetHostAddress(GetHostLocation(topology, host));
+// Returns an address that some host owns, of the family that the other end's text has.
+IpAddress ResolveAddress(const Topology& topology, const std::string& name, bool is_ipv6) {
+  if (name.find_first_of(".:") == std::string::npos) {
+    const HostLocation host = GetHostLocation(topology, NameIndex(topology).GetHost(name));
+    return is_ipv6 && topology.addresses.has_ipv6() ? topology.addresses.GetIpv6HostAddress(host)
+                                                    : topology.addresses.GetHostAddress(host);
   }
   const IpAddress address = ParseIpAddress(name);
   if (topology.addresses.FindOwner(address)) return address;
@@ -127,12 +128,17 @@ class TraceCommand : public InspectionCommand {
     const Fabric& fabric = inspector.fabric();
     const Topology& topology = fabric.topology();
     const NameIndex names(topology);
-    key_.source = ResolveAddress(topology, source_);
-    key_.destination = ResolveAddress(topology, destination_);
+    const bool is_ipv6 = (source_ + destination_).find(':') != std::string::npos;
+    key_.source = ResolveAddress(topology, source_, is_ipv6);
+    key_.destination = ResolveAddress(topology, destination_, is_ipv6);
+    if (key_.source.is_ipv4() != key_.destination.is_ipv4()) {
+      throw InputError("SRC and DST must be of one address family");
+    }
     const HostLocation source = topology.addresses.FindOwner(key_.source).value();
     const HostLocation destination = topology.addresses.FindOwner(key_.destination).value();
     key_.protocol = kProtocols.at(protocol_);
     if (key_.protocol == IPPROTO_ICMP) key_.source_port = key_.destination_port = 0;
+    if (key_.protocol == IPPROTO_ICMP && is_ipv6) key_.protocol = IPPROTO_ICMPV6;
     const SwitchId first_id = first_switch_.empty() ? source.rack : names.GetSwitch(first_switch_);
     if (!inspector.covers_all_machines()) fabric.RequireLocal(first_id);
 

@@ -63,33 +63,51 @@ std::string ReadMacAddress(const std::string& device_name) {
   return fmt::format("{:02x}", fmt::join(bytes, bytes + sizeof(MacAddress), ":"));
 }
 
-std::string FormatHostAddress(const Topology& topology, HostIndex host) {
-  return FormatIpv4Network({topology.addresses.GetHostAddress(GetHostLocation(topology, host)),
-                            topology.addresses.rack_prefix_length});
-}
+// What a port has of one address family.
+struct FamilyAddresses {
+  [[nodiscard]] IpPrefix GetDefaultRoute() const { return {host.address.GetFirstOfPrefix(0), 0}; }
+  [[nodiscard]] Json DescribeDefaultRoute() const {
+    return {{"dst", FormatIpPrefix(GetDefaultRoute())}, {"gw", FormatIpAddress(gateway)}};
+  }
 
-std::string FormatGatewayAddress(const Topology& topology, HostIndex host) {
-  return FormatIpv4Address(
-      topology.addresses.GetGatewayAddress(GetHostLocation(topology, host).rack));
+  // With the length of its link's prefix.
+  IpPrefix host;
+  IpAddress gateway;
+};
+
+std::vector<FamilyAddresses> ListFamilies(const Topology& topology, HostIndex host) {
+  const AddressPlan& plan = topology.addresses;
+  const HostLocation location = GetHostLocation(topology, host);
+  std::vector<FamilyAddresses> families = {
+      {{plan.GetHostAddress(location), plan.rack_prefix_length},
+       plan.GetGatewayAddress(location.rack)}};
+  if (plan.has_ipv6()) {
+    families.push_back({{plan.GetIpv6HostAddress(location), AddressPlan::kPortPrefixLength},
+                        plan.GetIpv6GatewayAddress(location)});
+  }
+  return families;
 }
 
 // Extends the result of the plugins before this one. The thread must be in the container.
 Json BuildResult(const Topology& topology, HostIndex host, const CniRequest& request) {
   Json result = request.previous_result;
   result["cniVersion"] = request.version;
-  Json address = {{"address", FormatHostAddress(topology, host)},
-                  {"gateway", FormatGatewayAddress(topology, host)},
-                  {"interface", result["interfaces"].size()}};
-  if (request.version < "1.0.0") address["version"] = "4";
-  result["ips"].push_back(address);
+  for (const FamilyAddresses& family : ListFamilies(topology, host)) {
+    // `suvi apply` may have yet to give the ToR IPv6.
+    if (!HasActiveAddress(request.interface_name, family.host.address)) continue;
+    Json address = {{"address", FormatIpPrefix(family.host)},
+                    {"gateway", FormatIpAddress(family.gateway)},
+                    {"interface", result["interfaces"].size()}};
+    if (request.version < "1.0.0") address["version"] = family.gateway.is_ipv4() ? "4" : "6";
+    result["ips"].push_back(address);
+    // `suvi apply` can change the other routes, and CHECK would then miss them.
+    if (HasHostRoute(request.interface_name, family.GetDefaultRoute())) {
+      result["routes"].push_back(family.DescribeDefaultRoute());
+    }
+  }
   result["interfaces"].push_back({{"name", request.interface_name},
                                   {"mac", ReadMacAddress(request.interface_name)},
                                   {"sandbox", request.namespace_path}});
-  // `suvi apply` can change the other routes, and CHECK would then miss them.
-  const std::string network = FormatIpv4Network({0, 0});
-  if (HasHostRoute(request.interface_name, network)) {
-    result["routes"].push_back({{"dst", network}, {"gw", address["gateway"]}});
-  }
   if (!request.dns.empty()) result["dns"] = request.dns;
   return result;
 }
@@ -129,8 +147,7 @@ bool HasFields(const Json& entry, const Json& fields) {
 }
 
 // Requires only what prevResult still lists, because a later plugin may have changed the rest.
-void CheckListedResources(const Topology& topology, HostIndex host, const TapRecord& record,
-                          const CniRequest& request) {
+void CheckListedResources(const Topology& topology, HostIndex host, const CniRequest& request) {
   Json result = request.previous_result;
   const std::string& name = request.interface_name;
   for (const Json& interface : result["interfaces"]) {
@@ -138,20 +155,23 @@ void CheckListedResources(const Topology& topology, HostIndex host, const TapRec
     RequireCondition(!interface.contains("mac") || interface["mac"] == ReadMacAddress(name),
                      fmt::format("{} has the MAC address {}", name, ReadMacAddress(name)));
   }
-  const std::string address = FormatHostAddress(topology, host);
-  RequireCondition(std::ranges::any_of(result["ips"],
-                                       [&](const Json& entry) {
-                                         return HasFields(entry, {{"address", address}});
-                                       }),
-                   fmt::format("prevResult lacks {}, the address of host {}", address, host));
-  RequireCondition(IsHostAddressActive(topology, host, record),
-                   fmt::format("{} is down, or lacks the address {}", name, address));
-  const std::string network = FormatIpv4Network({0, 0});
-  for (const Json& route : result["routes"]) {
-    RequireCondition(
-        !HasFields(route, {{"dst", network}, {"gw", FormatGatewayAddress(topology, host)}}) ||
-            HasHostRoute(name, network),
-        fmt::format("{} lacks its route to {}", name, network));
+  for (const FamilyAddresses& family : ListFamilies(topology, host)) {
+    const std::string address = FormatIpPrefix(family.host);
+    const bool is_listed = std::ranges::any_of(result["ips"], [&](const Json& entry) {
+      return HasFields(entry, {{"address", address}});
+    });
+    // The fabric may have gained IPv6 since ADD.
+    if (!is_listed && !family.gateway.is_ipv4()) continue;
+    RequireCondition(is_listed,
+                     fmt::format("prevResult lacks {}, the address of host {}", address, host));
+    RequireCondition(HasActiveAddress(name, family.host.address),
+                     fmt::format("{} is down, or lacks the address {}", name, address));
+    for (const Json& route : result["routes"]) {
+      RequireCondition(
+          !HasFields(route, family.DescribeDefaultRoute()) ||
+              HasHostRoute(name, family.GetDefaultRoute()),
+          fmt::format("{} lacks its route to {}", name, FormatIpPrefix(family.GetDefaultRoute())));
+    }
   }
 }
 
@@ -169,7 +189,7 @@ void CheckAttachment(const CniRequest& request) {
   RequireCondition(
       FindDeviceName(record) == request.interface_name,
       fmt::format("the container lacks {}, the port of host {}", request.interface_name, host));
-  CheckListedResources(fabric.topology(), host, record, request);
+  CheckListedResources(fabric.topology(), host, request);
   // A runtime may take a failure as permanent, so a dead ToR is none while its holders run.
   RequireCondition(HasCarrier(record.device_index),
                    fmt::format("no process of the fabric has {} open", request.interface_name));

@@ -7,7 +7,8 @@ import struct
 import threading
 import time
 
-from .packets import ETHERNET_HEADER_BYTES, IPV4_TYPE, SENT_TTL, TAG, Flow, parse_unreachable_ip
+from .packets import (ETHERNET_HEADER_BYTES, IPV6_TYPE, SENT_TTL, TAG, Flow, get_ether_type,
+                      is_ip_frame, parse_unreachable_ip, parse_unreachable_ip6)
 
 LENGTH = struct.Struct("!I")
 MAX_BURST_S = 0.05
@@ -73,6 +74,7 @@ class Host:
     def __init__(self, description):
         self.index, self.ip = description["index"], description["ip"]
         self.tor, self.gateway_ip = description["switch"], description["gateway_ip"]
+        self.ip6, self.gateway_ip6 = description.get("ip6"), description.get("gateway_ip6")
         self.socket_path = description["socket"]
         self.mac = b"\x02\xaa" + socket.inet_aton(self.ip)
         self.mac_addresses = bytes.fromhex(description["gateway_mac"].replace(":", "")) + self.mac
@@ -104,17 +106,19 @@ class Host:
     def count_foreign_packets(self):
         """The gateway may send one ICMP host unreachable for each packet that did not arrive."""
         counts = collections.Counter(
+            parse_unreachable_ip6(frame[ETHERNET_HEADER_BYTES:], self.gateway_ip6, self.ip6)
+            if frame[12:14] == IPV6_TYPE else
             parse_unreachable_ip(frame[ETHERNET_HEADER_BYTES:], self.gateway_ip, self.ip)
-            for frame in self.other_frames if frame[12:14] == IPV4_TYPE)
+            for frame in self.other_frames if is_ip_frame(frame))
         for flow in self.flows:
-            counts[flow.destination.ip] -= flow.count_missing()
+            counts[flow.destination_ip] -= flow.count_missing()
         return sum(max(count, 0) for count in counts.values())
 
     def enqueue_frame(self, frame, flow=None):
         self.send_queue.append((LENGTH.pack(len(frame)) + frame, flow))
 
     def enqueue_packet(self, packet, flow=None):
-        self.enqueue_frame(self.mac_addresses + IPV4_TYPE + packet, flow)
+        self.enqueue_frame(self.mac_addresses + get_ether_type(packet) + packet, flow)
 
     def connect_device(self, packet_socket):
         """Makes a disabled host send and receive through a TAP port from now on."""
@@ -202,7 +206,9 @@ class Traffic:
                 connection.socket.close()
 
     def add_flow(self, source, destination, kind, packet_bytes=None):
-        flow = Flow(len(self.flows), source, destination, kind, packet_bytes)
+        """On a fabric with `network6`, every second flow is IPv6, beginning with the first."""
+        is_ipv6 = bool(source.ip6 and destination.ip6) and len(self.flows) % 2 == 0
+        flow = Flow(len(self.flows), source, destination, kind, packet_bytes, is_ipv6)
         self.flows.append(flow)
         source.flows.append(flow)
         return flow
@@ -234,8 +240,8 @@ class Traffic:
         for frame in frames:
             index, sequence = TAG.unpack(frame[-TAG.size:])
             flow = self.flows[index] if index < len(self.flows) else None
-            if (flow and flow.destination is host
-                    and frame[12:] == IPV4_TYPE + flow.build_packet(sequence, SENT_TTL - 1)):
+            packet = flow and flow.destination is host and flow.build_packet(sequence, SENT_TTL - 1)
+            if packet and frame[12:] == get_ether_type(packet) + packet:
                 flow.record_arrival(sequence, now)
             else:
                 host.other_frames.append(frame)

@@ -19,6 +19,7 @@ class RemoteHost:
     ip: str
     tor: str | None = None
     flows: list = dataclasses.field(default_factory=list)
+    ip6 = None
 
     def __str__(self):
         return f"host {self.ip} ({self.tor or 'no record'})"
@@ -86,6 +87,9 @@ class Recorder:
         initial_switches = self.fabric.get_stats()["switches"]
         descriptions = [host for host in self.fabric.status["hosts"] if host["ip"] in host_ips]
         with Traffic(descriptions) as traffic:
+            # Each machine must derive the same flows, and knows only the others' IPv4 addresses.
+            for host in traffic.hosts:
+                host.ip6 = None
             local_hosts = {host.ip: host for host in traffic.hosts}
             hosts = [local_hosts.get(ip) or RemoteHost(ip) for ip in host_ips]
             for specification in list_flow_specifications(hosts):

@@ -115,12 +115,16 @@ std::optional<uint64_t> Gateway::ParsePingReply(IpPacket packet) {
   return ParsePingMessage(packet, ICMP_ECHOREPLY);
 }
 
-size_t Gateway::WritePortUnreachable(IpPacket datagram, uint8_t* output) const {
-  const Bytes udp = datagram.payload();
-  if (datagram.protocol() != IPPROTO_UDP || udp.size() < kUdpHeaderSize) return 0;
+bool Gateway::HasUdpDatagram(IpPacket packet) {
+  const Bytes udp = packet.payload();
+  if (packet.protocol() != IPPROTO_UDP || udp.size() < kUdpHeaderSize) return false;
   const size_t udp_size = LoadInteger<uint16_t>(&udp[4]);
-  if (udp_size < kUdpHeaderSize || udp_size > udp.size()) return 0;
-  return WriteIcmpError(IcmpError::kPortUnreachable, datagram, output);
+  return udp_size >= kUdpHeaderSize && udp_size <= udp.size();
+}
+
+size_t Gateway::WritePortUnreachable(IpPacket datagram, uint8_t* output) const {
+  return HasUdpDatagram(datagram) ? WriteIcmpError(IcmpError::kPortUnreachable, datagram, output)
+                                  : 0;
 }
 
 size_t Gateway::WriteIcmpError(IcmpError error, IpPacket cause, uint8_t* output) const {

@@ -1,4 +1,4 @@
-// What a ToR says as its hosts' IP gateway: ARP (RFC 826) and ICMP (RFC 792).
+// What a ToR says as its hosts' IPv4 gateway: ARP (RFC 826) and ICMP (RFC 792).
 #pragma once
 
 #include "core/config/address_plan.h"
@@ -41,6 +41,7 @@ class Gateway {
   static bool IsPingRequest(IpPacket packet);
   // Returns the token if `packet` answers such a request.
   static std::optional<uint64_t> ParsePingReply(IpPacket packet);
+  static bool HasUdpDatagram(IpPacket packet);
   // Answers a UDP datagram, such as the last probe of traceroute: the gateway has no open port.
   size_t WritePortUnreachable(IpPacket datagram, uint8_t* output) const;
   size_t WriteIcmpError(IcmpError error, IpPacket cause, uint8_t* output) const;

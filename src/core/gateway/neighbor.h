@@ -16,9 +16,9 @@ namespace suvi {
 //   reachable   mac()                              none, for kRequestInterval after Confirm
 //   stale       mac()                              each kRequestInterval
 //
-// Requests are broadcast, so the first one finds a changed address. Unlike Linux, unanswered
-// requests never delete the address: a stream client may ignore ARP, and the answer of a host that
-// backpressure has paused is not read.
+// With IPv6, a neighbor solicitation follows each request. Requests are broadcast, so the first one
+// finds a changed address. Unlike Linux, unanswered requests never delete the address: a stream
+// client may ignore ARP, and the answer of a host that backpressure has paused is not read.
 class Neighbor {
  public:
   // It bounds the time for which packets go to an address that the host has silently left; see
@@ -31,13 +31,15 @@ class Neighbor {
       : resolution_timeout_(std::min(kResolutionTimeout, hold_timeout / 2)), mac_(default_mac) {}
 
   [[nodiscard]] const MacAddress& mac() const { return mac_; }
+  [[nodiscard]] bool is_resolved() const { return is_resolved_; }
 
-  // The host's own IP address was the sender of a frame from the unicast address `mac`.
-  void Confirm(const MacAddress& mac, TimePoint now) {
+  // The host's own IP address was the sender of a frame from the unicast address `mac`. Without
+  // `defers_request`, another station may yet answer for the host's default addresses.
+  void Confirm(const MacAddress& mac, TimePoint now, bool defers_request = true) {
     mac_ = mac;
     is_resolved_ = true;
     answer_deadline_ = kNever;
-    next_request_time_ = now + kRequestInterval;
+    if (defers_request) next_request_time_ = now + kRequestInterval;
   }
 
   // Whether a station other than `mac` has the host's address, and has yet to leave a request

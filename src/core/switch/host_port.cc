@@ -72,6 +72,7 @@ void HostPort::SetConnected(bool is_connected) {
   staged_byte_count_ = staged_gateway_count_ = 0;
   is_write_blocked_ = false;
   if (is_connected) {
+    next_advertisement_time_ = context_.now + Ipv6Gateway::kFirstAdvertisementDelay;
     history_.RecordConnection();
     neighbor_.DivideResolutionTimeout(history_.GetResolutionDivisor());
   }
@@ -152,6 +153,8 @@ void HostPort::LearnMacAddress(Bytes frame) {
   } else if (ether_type == kArpEtherType && Gateway::IsValidArp(payload) &&
              Gateway::GetArpSender(payload) == gateway_.host_address()) {
     ConfirmNeighbor(Gateway::GetArpSenderMac(payload));
+  } else if (ether_type == kIpv6EtherType && context_.config.addresses.has_ipv6()) {
+    LearnFromIpv6Packet(payload, frame.subspan(sizeof(MacAddress), sizeof(MacAddress)));
   }
   transaction_.Commit();
 }
@@ -165,10 +168,12 @@ void HostPort::DispatchFrame(Bytes frame) {
   if (ether_type == kIpv4EtherType) {
     const std::optional<IpPacket> packet = IpPacket::Parse(payload);
     if (!packet || packet->is_ipv6()) return Refuse(RefusalReason::kMalformed);
-    HandleIpPacket(*packet, frame.subspan(sizeof(MacAddress), sizeof(MacAddress)));
+    HandleIpv4Packet(*packet, frame.subspan(sizeof(MacAddress), sizeof(MacAddress)));
   } else if (ether_type == kArpEtherType) {
     if (!Gateway::IsValidArp(payload)) return Refuse(RefusalReason::kMalformed);
     HandleArp(payload);
+  } else if (ether_type == kIpv6EtherType && context_.config.addresses.has_ipv6()) {
+    HandleIpv6Packet(payload, frame.subspan(sizeof(MacAddress), sizeof(MacAddress)));
   } else {
     Refuse(RefusalReason::kUnsupportedType);
   }
@@ -201,7 +206,7 @@ void HostPort::HandleDhcpPacket(IpPacket packet) {
       [&](uint8_t* output) { return server.WriteReply(*request, reply_type, output); });
 }
 
-void HostPort::ConfirmNeighbor(Bytes mac) {
+void HostPort::ConfirmNeighbor(Bytes mac, bool defers_request) {
   if (IsMulticast(mac) || is_input_stale_) return;
   MacAddress address;
   std::copy_n(mac.begin(), address.size(), address.begin());
@@ -212,14 +217,15 @@ void HostPort::ConfirmNeighbor(Bytes mac) {
       std::copy(address.begin(), address.end(), &packet.output()[kLengthPrefixSize]);
     });
   }
-  neighbor_.Confirm(address, context_.now);
+  neighbor_.Confirm(address, context_.now, defers_request);
 }
 
 void HostPort::HandleGatewayPacket(IpPacket packet, Bytes source_mac) {
-  if (SendGatewayFrame(source_mac, kIpv4EtherType,
-                       [&](uint8_t* output) { return gateway_.WriteEchoReply(packet, output); })) {
-    return;
-  }
+  const auto write_reply = [&](uint8_t* output) {
+    return packet.is_ipv6() ? GetIpv6Gateway().WriteEchoReply(packet, output)
+                            : gateway_.WriteEchoReply(packet, output);
+  };
+  if (SendGatewayFrame(source_mac, GetEtherType(packet.bytes().data()), write_reply)) return;
   Refuse(RefusalReason::kUnsupportedType);
   SendIcmpError(IcmpError::kPortUnreachable, packet, source_mac);
 }
@@ -227,7 +233,7 @@ void HostPort::HandleGatewayPacket(IpPacket packet, Bytes source_mac) {
 bool HostPort::AcceptSource(IpAddress source) {
   const AddressPlan& addresses = context_.config.addresses;
   if (addresses.IsSourcePermitted({context_.config.id, index_}, source)) return true;
-  if (addresses.IsInRackSubnet(source)) return false;
+  if (addresses.IsInRackSubnet(source) || !IsRoutable(source)) return false;
   const SourcePermits& permits = context_.counters.source_permits;
   return (!permits.IsRevoked(index_, context_.counters.host_ports[index_].GetReadSize()) &&
           permits.HasEntry(index_, source)) ||
@@ -247,9 +253,7 @@ inline void HostPort::PermitReplies(const Packet& packet) {
                                                     context_.config.settings.hold_timeout);
 }
 
-void HostPort::HandleIpPacket(IpPacket packet, Bytes source_mac) {
-  SwitchCounters& counters = context_.counters;
-  const AddressPlan& addresses = context_.config.addresses;
+void HostPort::HandleIpv4Packet(IpPacket packet, Bytes source_mac) {
   if ((packet.destination() == INADDR_BROADCAST || packet.destination() == gateway_.address()) &&
       IsDhcpPacket(packet)) {
     return HandleDhcpPacket(packet);
@@ -263,7 +267,12 @@ void HostPort::HandleIpPacket(IpPacket packet, Bytes source_mac) {
   if (const std::optional<uint64_t> token = Gateway::ParsePingReply(packet)) {
     return HandleEchoReply(packet.destination(), TimePoint(Duration(*token)));
   }
+  ForwardPacket(packet, source_mac);
+}
 
+void HostPort::ForwardPacket(IpPacket packet, Bytes source_mac) {
+  SwitchCounters& counters = context_.counters;
+  const AddressPlan& addresses = context_.config.addresses;
   const size_t packet_count = input_packet_count_;
   const size_t size = GetTotalPacketSize(packet, packet_count);
   transaction_.Count(counters.accepted, packet_count);
@@ -291,10 +300,12 @@ void HostPort::HandleIpPacket(IpPacket packet, Bytes source_mac) {
 void HostPort::SendIcmpError(IcmpError error, IpPacket cause, Bytes destination_mac) {
   TimePoint& next_time = next_error_times_.try_emplace(error, TimePoint::min()).first->second;
   const auto write_error = [&](uint8_t* output) {
+    if (cause.is_ipv6()) return GetIpv6Gateway().WriteIcmpError(error, cause, output);
     return error == IcmpError::kPortUnreachable ? gateway_.WritePortUnreachable(cause, output)
                                                 : gateway_.WriteIcmpError(error, cause, output);
   };
-  if (context_.now < next_time || !SendGatewayFrame(destination_mac, kIpv4EtherType, write_error))
+  if (context_.now < next_time ||
+      !SendGatewayFrame(destination_mac, GetEtherType(cause.bytes().data()), write_error))
     return;
   const Duration interval =
       context_.config.host_ports[index_].rate.GetTransferTime(kLinkBytesPerError);
@@ -328,23 +339,6 @@ void HostPort::HandleEchoReply(IpAddress destination, TimePoint send_time) {
   echo_.HandleHostReply(index_, *source, send_time);
 }
 
-template <typename Writer>
-bool HostPort::SendGatewayFrame(Bytes destination_mac, uint16_t ether_type, Writer write) {
-  Packet* packet = context_.pool.Allocate();
-  packet->ip_size = write(packet->ip_packet());
-  if (packet->ip_size == 0) {
-    context_.pool.Release(packet);
-    return false;
-  }
-  if (staged_gateway_count_ == SwitchLimits::kGatewayBuffer) {
-    context_.Discard(packet, DiscardReason::kGatewayFrame);
-  } else {
-    ++staged_gateway_count_;
-    Stage(packet, destination_mac, ether_type);
-  }
-  return true;
-}
-
 void HostPort::Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type) {
   const size_t frame_size = kEthernetHeaderSize + packet->ip_size;
   packet->SetOutputWithHeader(kLengthPrefixSize + kEthernetHeaderSize);
@@ -372,11 +366,13 @@ void HostPort::RequestNeighborIfDue() {
   context_.pool.SetReadyTime(context_.previous_batch_time);
   SendGatewayFrame(kBroadcastMac, kArpEtherType,
                    [&](uint8_t* output) { return gateway_.WriteArpRequest(output); });
+  if (context_.config.addresses.has_ipv6()) SendNeighborSolicitation();
   context_.pool.SetReadyTime(context_.now);
 }
 
 TimePoint HostPort::ResolveNeighbor() {
   if (!HasPackets()) return kNever;
+  if (!neighbor_.is_resolved() && context_.config.addresses.has_ipv6()) ChooseSolicitedAddress();
   RequestNeighborIfDue();
   return neighbor_.GetSendTime();
 }

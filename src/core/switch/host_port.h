@@ -3,7 +3,7 @@
 #include <limits>
 #include <map>
 
-#include "core/gateway/gateway.h"
+#include "core/gateway/ipv6_gateway.h"
 #include "core/gateway/neighbor.h"
 #include "core/gateway/reply_permits.h"
 #include "core/switch/client_history.h"
@@ -54,6 +54,9 @@ class HostPort {
   // Sends the host an ICMP echo request from the address of `source`. RackEcho gets the reply.
   void SendEchoRequest(HostLocation source, TimePoint send_time);
 
+  // Only with IPv6. Sends an unsolicited router advertisement.
+  void AdvertiseIfDue();
+
   // Writes what the host link allows, and returns when there is more to write.
   TimePoint Transmit();
 
@@ -77,14 +80,16 @@ class HostPort {
   }
   void HandleArp(Bytes arp);
   void HandleDhcpPacket(IpPacket packet);
-  void HandleIpPacket(IpPacket packet, Bytes source_mac);
+  void HandleIpv4Packet(IpPacket packet, Bytes source_mac);
+  // Accepts a packet of a valid source, or drops it.
+  void ForwardPacket(IpPacket packet, Bytes source_mac);
   // For a `source` other than the host's own address. It may use up the permit of a stored frame.
   bool AcceptSource(IpAddress source);
   void PermitReplies(const Packet& packet);
   void HandleGatewayPacket(IpPacket packet, Bytes source_mac);
   void SendIcmpError(IcmpError error, IpPacket cause, Bytes destination_mac);
   void HandleEchoReply(IpAddress destination, TimePoint send_time);
-  void ConfirmNeighbor(Bytes mac);
+  void ConfirmNeighbor(Bytes mac, bool defers_request = true);
   void ResetNeighbor();
   // Queues what `write` puts into a buffer, if anything. Returns whether it wrote anything.
   template <typename Writer>
@@ -102,6 +107,20 @@ class HostPort {
   [[nodiscard]] TimePoint GetCoalescingDeadline(Rate rate) const;
   size_t WriteStagedFrames(size_t max_frame_count);
   void DiscardAbandonedFrames();
+
+  // These are in host_port_ipv6.cc.
+  [[nodiscard]] Ipv6Gateway GetIpv6Gateway() const {
+    return {context_.config.addresses, {context_.config.id, index_}, context_.limits.host_mtu};
+  }
+  void HandleIpv6Packet(Bytes bytes, Bytes source_mac);
+  void HandleDiscoveryPacket(IpPacket packet, Bytes source_mac);
+  void LearnFromIpv6Packet(Bytes bytes, Bytes source_mac);
+  void LearnIpv6Address(const DiscoveryMessage& message);
+  // `address` is in the port's prefix.
+  void LearnIpv6Address(IpAddress address, Bytes mac);
+  void ChooseSolicitedAddress();
+  void SendNeighborSolicitation();
+  void SendRouterAdvertisement(const MacAddress& destination);
 
   SwitchContext& context_;
   Transaction& transaction_;
@@ -138,6 +157,26 @@ class HostPort {
   // Echo requests without a reply. It bounds the control records that the host can cause.
   size_t pending_echo_count_ = 0;
   ReplyPermits reply_permits_{context_.config.settings.hold_timeout};
+  // Of the IPv6 address for which the port solicits.
+  uint64_t station_interface_id_ = AddressPlan::kHostInterfaceId;
+  TimePoint next_advertisement_time_ = TimePoint::min();
 };
+
+template <typename Writer>
+bool HostPort::SendGatewayFrame(Bytes destination_mac, uint16_t ether_type, Writer write) {
+  Packet* packet = context_.pool.Allocate();
+  packet->ip_size = write(packet->ip_packet());
+  if (packet->ip_size == 0) {
+    context_.pool.Release(packet);
+    return false;
+  }
+  if (staged_gateway_count_ == SwitchLimits::kGatewayBuffer) {
+    context_.Discard(packet, DiscardReason::kGatewayFrame);
+  } else {
+    ++staged_gateway_count_;
+    Stage(packet, destination_mac, ether_type);
+  }
+  return true;
+}
 
 }  // namespace suvi

@@ -31,22 +31,22 @@ bool IsFollowedByMoreData(const Packet& packet, size_t host_mtu) {
          (header[tcp_offset + offsetof(tcphdr, th_flags)] & (TH_PUSH | TH_FIN)) == 0;
 }
 
-// A flow can have packets with and without extension headers.
-bool MayBeTcp(const uint8_t* header) {
-  const uint8_t type = GetNextHeader(header);
-  return type == IPPROTO_TCP || (IsIpv6(header) && IsExtensionHeader(type));
+// Its flow is not that of its hash, or can also have packets that are grouped differently.
+bool IsBarrier(const Packet& packet) {
+  const uint8_t* header = packet.ip_packet();
+  return packet.is_fragment || (IsIpv6(header) && IsExtensionHeader(GetNextHeader(header)));
 }
 
-// Moves each ready TCP frame behind the previous frame of its flow, but past no fragment.
+// Moves each ready TCP frame behind the previous frame of its flow, but past no barrier.
 void GroupTcpFrames(PacketQueue& frames, TimePoint now) {
   std::array<Packet*, kGroupBucketCount> last_frames{};
   Packet* previous = nullptr;
   for (Packet* frame = frames.front(); frame != nullptr && frame->ready_time <= now;
        frame = previous->next) {
     Packet* flow_predecessor = nullptr;
-    if (frame->owner != 0 && frame->is_fragment) {
+    if (frame->owner != 0 && IsBarrier(*frame)) {
       last_frames = {};
-    } else if (frame->owner != 0 && MayBeTcp(frame->ip_packet())) {
+    } else if (frame->owner != 0 && GetNextHeader(frame->ip_packet()) == IPPROTO_TCP) {
       flow_predecessor = std::exchange(last_frames[frame->flow_hash % kGroupBucketCount], frame);
     }
     if (flow_predecessor == nullptr || flow_predecessor == previous) {

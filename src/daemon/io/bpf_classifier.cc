@@ -1,6 +1,9 @@
 #include "daemon/io/bpf_classifier.h"
 
+#include <netinet/in.h>
+
 #include <algorithm>
+#include <tuple>
 
 namespace suvi::bpf {
 namespace {
@@ -15,32 +18,87 @@ void Append(Program& program, std::initializer_list<Program> parts) {
   std::ranges::copy(Join(parts), std::back_inserter(program));
 }
 
-// Adds to `target` whether `variable` is outside all `ranges`, unless there is none.
-template <typename Value>
-Program AddListMiss(uint8_t target, int variable, const std::vector<ValueRange<Value>>& ranges) {
-  if (ranges.empty()) return {};
-  Program program = Join({LoadVariable(kValue, variable), Compute(BPF_MOV, kListMiss, -1)});
-  for (const auto& [first, last] : ranges) {
-    Append(program,
-           {Combine(BPF_MOV, BPF_REG_4, kValue), Compute32(BPF_SUB, BPF_REG_4, first),
-            Compute32(BPF_MOV, BPF_REG_5, last - first), Combine(BPF_SUB, BPF_REG_5, BPF_REG_4),
-            Combine(BPF_AND, kListMiss, BPF_REG_5)});
-  }
-  return Join({program, Combine(BPF_OR, target, kListMiss)});
+// Sets the sign bit of register 5 unless register 4, which it overwrites, is within the range.
+Program TestRange(uint32_t first, uint32_t last) {
+  return Join({Compute32(BPF_SUB, BPF_REG_4, first), Compute32(BPF_MOV, BPF_REG_5, last - first),
+               Combine(BPF_SUB, BPF_REG_5, BPF_REG_4)});
 }
 
-Program ApplyRule(const ClassRule& rule, uint8_t target) {
-  std::vector<ValueRange<Ipv4Address>> ranges;
-  for (const auto& [first, last] : rule.addresses) ranges.push_back({first.ipv4(), last.ipv4()});
+// Sets kListMiss to whether `variable` is outside all `ranges`.
+Program TestList(int variable, const std::vector<ValueRange<uint32_t>>& ranges) {
+  Program program = Join({LoadVariable(kValue, variable), Compute(BPF_MOV, kListMiss, -1)});
+  for (const auto& [first, last] : ranges) {
+    Append(program, {Combine(BPF_MOV, BPF_REG_4, kValue), TestRange(first, last),
+                     Combine(BPF_AND, kListMiss, BPF_REG_5)});
+  }
+  return program;
+}
+
+// Clears kListMiss if the IPv6 address in `words` is within `range`. That is cut into pieces with
+// equal leading words, a range of one word, and any further words. A prefix is one piece.
+Program TestIpv6Range(int words, ValueRange<IpAddress> range) {
+  const auto get_word = [](IpAddress address, int index) {
+    return static_cast<uint32_t>(address.value() >> 32 * (kAddressWordCount - 1 - index));
+  };
+  Program program;
+  for (IpAddress first = range.first;;) {
+    int index = 0;
+    while (first.GetFirstOfPrefix(32 * (index + 1)) != first ||
+           first.GetLastOfPrefix(32 * (index + 1)) > range.last) {
+      ++index;
+    }
+    IpAddress last = std::min(range.last, first.GetLastOfPrefix(32 * index));
+    if (last.GetLastOfPrefix(32 * (index + 1)) != last) {
+      last = IpAddress::FromValue(last.GetFirstOfPrefix(32 * (index + 1)).value() - 1);
+    }
+    Append(program, {LoadVariable(BPF_REG_4, words + index),
+                     TestRange(get_word(first, index), get_word(last, index))});
+    for (int leading = 0; leading < index; ++leading) {
+      Append(program, {LoadVariable(BPF_REG_4, words + leading),
+                       Compute32(BPF_XOR, BPF_REG_4, get_word(first, leading)),
+                       Compute(BPF_NEG, BPF_REG_4, 0), Combine(BPF_OR, BPF_REG_5, BPF_REG_4)});
+    }
+    Append(program, {Combine(BPF_AND, kListMiss, BPF_REG_5)});
+    if (last == range.last) return program;
+    first = IpAddress::FromValue(last.value() + 1);
+  }
+}
+
+// Sets kListMiss to whether the address is outside all `ranges`.
+Program TestAddress(int variable, int words, const std::vector<ValueRange<IpAddress>>& ranges,
+                    bool has_ipv6) {
+  std::vector<ValueRange<uint32_t>> ipv4_ranges;
+  Program ipv6_test = Join({LoadVariable(kValue, kIpv4Miss), Combine(BPF_OR, kListMiss, kValue)});
+  for (const ValueRange<IpAddress>& range : ranges) {
+    if (range.first.is_ipv4()) {
+      ipv4_ranges.push_back({range.first.ipv4(), range.last.ipv4()});
+    } else {
+      Append(ipv6_test, {TestIpv6Range(words, range)});
+    }
+  }
+  return Join({TestList(variable, ipv4_ranges), has_ipv6 ? ipv6_test : Program()});
+}
+
+Program ApplyRule(const ClassRule& rule, bool has_ipv6, uint8_t target) {
+  std::vector<ValueRange<uint32_t>> ports;
+  ports.reserve(rule.ports.size());
+  for (const auto& [first, last] : rule.ports) ports.push_back({first, last});
+  const Program add_miss = Combine(BPF_OR, kEndMiss, kListMiss);
   Program program = Compute(BPF_MOV, kRuleMiss, -1);
-  for (const auto& [address, port] :
-       {std::pair(kSource, kSourcePort), std::pair(kDestination, kDestinationPort)}) {
-    Append(program,
-           {Compute(BPF_MOV, kEndMiss, 0), AddListMiss(kEndMiss, address, ranges),
-            AddListMiss(kEndMiss, port, rule.ports), Combine(BPF_AND, kRuleMiss, kEndMiss)});
+  for (const auto& [address, words, port] :
+       {std::tuple(kSource, kSourceWords, kSourcePort),
+        std::tuple(kDestination, kDestinationWords, kDestinationPort)}) {
+    Append(program, {Compute(BPF_MOV, kEndMiss, 0)});
+    if (!rule.addresses.empty()) {
+      Append(program, {TestAddress(address, words, rule.addresses, has_ipv6), add_miss});
+    }
+    if (!ports.empty()) Append(program, {TestList(port, ports), add_miss});
+    Append(program, {Combine(BPF_AND, kRuleMiss, kEndMiss)});
   }
   if (rule.protocol != 0) {
-    Append(program, {AddListMiss<uint8_t>(kRuleMiss, kProtocol, {{rule.protocol, rule.protocol}})});
+    std::vector<ValueRange<uint32_t>> protocols = {{rule.protocol, rule.protocol}};
+    if (rule.protocol == IPPROTO_ICMP) protocols.push_back({IPPROTO_ICMPV6, IPPROTO_ICMPV6});
+    Append(program, {TestList(kProtocol, protocols), Combine(BPF_OR, kRuleMiss, kListMiss)});
   }
   // The result is target * miss + class * (1 - miss). A mask from an arithmetic shift would make
   // newer verifiers follow both of its values.
@@ -62,14 +120,15 @@ Program AddDscpClassBit(const ClassPlan& classes, int bit, uint8_t target) {
 
 }  // namespace
 
-Program Classify(const ClassPlan& classes, uint8_t target) {
+Program Classify(const ClassPlan& classes, bool has_ipv6, uint8_t target) {
   static_assert(kTrafficClassCount == 4);
   Program program = Join({LoadVariable(kValue, kTypeOfService), Compute(BPF_RSH, kValue, 2),
                           Compute(BPF_MOV, target, 0), AddDscpClassBit(classes, 0, target),
                           AddDscpClassBit(classes, 1, target)});
   // The first rule that matches decides.
-  std::for_each(classes.rules.rbegin(), classes.rules.rend(),
-                [&](const ClassRule& rule) { Append(program, {ApplyRule(rule, target)}); });
+  std::for_each(classes.rules.rbegin(), classes.rules.rend(), [&](const ClassRule& rule) {
+    Append(program, {ApplyRule(rule, has_ipv6, target)});
+  });
   return Join({program, Compute(BPF_AND, target, kTrafficClassCount - 1)});
 }
 

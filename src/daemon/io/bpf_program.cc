@@ -2,6 +2,8 @@
 
 #include <bpf/bpf.h>
 
+#include <system_error>
+
 #include "base/errors.h"
 
 namespace suvi::bpf {
@@ -15,6 +17,9 @@ bpf_insn Encode(int code, uint8_t target, uint8_t source, size_t offset, int64_t
 size_t GetStackOffset(int variable) { return -sizeof(uint64_t) * (variable + 1); }
 
 Program Skip(bpf_insn jump, const Program& body) {
+  if (body.size() > INT16_MAX) {
+    throw std::system_error(E2BIG, std::generic_category(), "build an eBPF program");
+  }
   jump.off = static_cast<int16_t>(body.size());
   return Join({{jump}, body});
 }

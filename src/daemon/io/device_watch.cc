@@ -13,6 +13,7 @@
 #include <cstring>
 
 #include "base/errors.h"
+#include "daemon/io/offload_headers.h"
 #include "daemon/io/route_socket.h"
 
 namespace suvi {
@@ -28,8 +29,9 @@ DeviceWatch::DeviceWatch(int device_index, const MacAddress& known_address)
           socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_ROUTE), "socket")),
       device_index_(device_index),
       address_(known_address) {
-  const sockaddr_nl groups{.nl_family = AF_NETLINK,
-                           .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_TC};
+  const sockaddr_nl groups{
+      .nl_family = AF_NETLINK,
+      .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR | RTMGRP_TC};
   CheckSystemCall(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups),
                   "subscribe to device changes");
   if (address_ == MacAddress{}) address_ = ReadAddress().value_or(address_);
@@ -96,8 +98,7 @@ bool DeviceWatch::UpdateAddress() {
 }
 
 bool DeviceWatch::HasFormerSource(Bytes frame) const {
-  return frame.size() >= kEthernetHeaderSize &&
-         LoadInteger<uint16_t>(&frame[2 * sizeof(MacAddress)]) == kIpv4EtherType &&
+  return !former_addresses_.empty() && HasIpEtherType(frame) &&
          std::ranges::any_of(former_addresses_, [&](const MacAddress& address) {
            return std::ranges::equal(address, frame.subspan(sizeof address, sizeof address));
          });

@@ -40,17 +40,15 @@ std::optional<std::string> ReadThreadName(const fs::path& task_directory) {
   return name;
 }
 
-// The addresses are in network byte order. Returns zero if there is no route.
-int FindOutputDevice(RouteSocket& socket, in_addr_t source, in_addr_t destination) try {
-  struct Request {
-    rtmsg route = {.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32};
-    rtattr source_header = {RTA_LENGTH(sizeof source), RTA_SRC};
-    in_addr_t source;
-    rtattr destination_header = {RTA_LENGTH(sizeof destination), RTA_DST};
-    in_addr_t destination;
-  };
+// Returns zero if there is no route.
+int FindOutputDevice(RouteSocket& socket, IpAddress source, IpAddress destination) try {
+  const auto length = static_cast<uint8_t>(destination.bit_count());
+  const rtmsg route{
+      .rtm_family = GetAddressFamily(destination), .rtm_dst_len = length, .rtm_src_len = length};
   return ReadAttribute<rtmsg, int>(
-      socket.SendRequest(RTM_GETROUTE, 0, Request{.source = source, .destination = destination}),
+      socket.SendRequest(
+          RTM_GETROUTE, 0,
+          NetlinkRequest(route).AddAddress(RTA_SRC, source).AddAddress(RTA_DST, destination)),
       RTA_OIF);
 } catch (const std::system_error&) {
   return 0;
@@ -66,9 +64,15 @@ bool IsStackedDevice(RouteSocket& socket, int device_index) try {
   return false;
 }
 
-// `text` is from /proc/net/tcp or tcp6. An IPv6 socket has an IPv4 address in the last word.
-in_addr_t ParseSocketAddress(const std::string& text) {
-  return std::stoul(text.substr(text.size() - 8), nullptr, 16);
+// `text` is from /proc/net/tcp or tcp6: one or four words in the machine's byte order. An IPv6
+// socket has the mapped form of an IPv4 address.
+IpAddress ParseSocketAddress(const std::string& text) {
+  constexpr size_t kWordLength = 8;
+  IpAddress::Value value = text.size() == kWordLength ? IpAddress::kIpv4Marker : 0;
+  for (size_t offset = 0; offset < text.size(); offset += kWordLength) {
+    value = value << 32 | ntohl(std::stoul(text.substr(offset, kWordLength), nullptr, 16));
+  }
+  return IpAddress::FromValue(value);
 }
 
 bool HasTcpSockets(const std::string& statistics_path) {
@@ -101,10 +105,11 @@ uint64_t CountClosingTcpBytes(const FileDescriptor& namespace_file, int device_i
           (state != TCP_FIN_WAIT1 && state != TCP_CLOSING && state != TCP_LAST_ACK)) {
         continue;
       }
-      const in_addr_t destination = ParseSocketAddress(peer.data());
+      const IpAddress destination = ParseSocketAddress(peer.data());
       int output_index = FindOutputDevice(socket, ParseSocketAddress(local.data()), destination);
       // Linux refuses the query if the source is not a local address.
-      if (output_index == 0) output_index = FindOutputDevice(socket, INADDR_ANY, destination);
+      if (output_index == 0)
+        output_index = FindOutputDevice(socket, destination.GetFirstOfPrefix(0), destination);
       if (output_index == device_index || IsStackedDevice(socket, output_index)) {
         byte_count += queue_size - 1;
       }

@@ -43,6 +43,14 @@ inline constexpr uint16_t kTcpPush = 0x08;
 inline constexpr uint16_t kTcpAck = 0x10;
 inline constexpr uint16_t kTcpEcnEcho = 0x40;
 
+// True for the frames in which ParseIpFrame looks for a packet. It validates nothing.
+inline bool HasIpEtherType(Bytes frame) {
+  if (frame.size() < kEthernetHeaderSize) return false;
+  const auto ether_type = LoadInteger<uint16_t>(&frame[12]);
+  return ether_type == kIpv4EtherType ||
+         (ether_type == kIpv6EtherType && !IsNeighborDiscovery(frame.subspan(kEthernetHeaderSize)));
+}
+
 inline uint8_t GetGsoType(Bytes frame) {
   return IsIpv6(&frame[kEthernetHeaderSize]) ? VirtioHeader::kGsoTcpV6 : VirtioHeader::kGsoTcpV4;
 }

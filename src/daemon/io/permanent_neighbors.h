@@ -7,9 +7,9 @@
 
 namespace suvi {
 
-// A host's neighbor entries for its gateway and its rack's other hosts, which all have the ToR's
-// MAC address. While Linux resolves a missing entry, it keeps packets in a queue that drops them
-// uncounted, and that later packets overtake.
+// A host's neighbor entries for its gateway and its rack's other IPv4 hosts, which all have the
+// ToR's MAC address. While Linux resolves a missing entry, it keeps packets in a queue that drops
+// them uncounted, and that later packets overtake.
 class PermanentNeighbors {
  public:
   // The device is in the calling thread's network namespace. `addresses` must outlive the object.

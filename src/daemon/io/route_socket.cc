@@ -34,6 +34,20 @@ int ReceiveMessages(const FileDescriptor& socket, Message& message) {
 
 }  // namespace
 
+void NetlinkRequest::Append(const void* data, size_t size) {
+  const size_t offset = bytes_.size();
+  bytes_.resize(offset + RTA_ALIGN(size));
+  std::memcpy(&bytes_[offset], data, size);
+}
+
+NetlinkRequest& NetlinkRequest::AddAddress(uint16_t type, IpAddress address) {
+  return address.is_ipv4()
+             ? AddAttribute(type, htobe32(address.ipv4()))
+             : AddAttribute(type, std::array{htobe64(address.high), htobe64(address.low)});
+}
+
+uint8_t GetAddressFamily(IpAddress address) { return address.is_ipv4() ? AF_INET : AF_INET6; }
+
 RouteSocket::RouteSocket()
     : socket_(
           CheckSystemCall(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "socket")) {}

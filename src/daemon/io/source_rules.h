@@ -6,13 +6,13 @@
 //   from SOURCE  lookup GetPortTable(device)                      One default route
 //   from all     lookup main                                      A socket that has no source yet
 //
-// All functions act on the calling thread's namespace, and throw std::system_error.
+// Each address family has these rules. All functions act on the calling thread's namespace, and
+// throw std::system_error.
 #pragma once
 
-#include <compare>
 #include <set>
 
-#include "base/ids.h"
+#include "base/ip_address.h"
 
 namespace suvi {
 
@@ -22,15 +22,8 @@ inline constexpr uint32_t kFirstPortTable = 1'000'000;
 
 constexpr uint32_t GetPortTable(int device_index) { return kFirstPortTable + device_index; }
 
-struct SourcePrefix {
-  auto operator<=>(const SourcePrefix&) const = default;
-
-  Ipv4Address address = 0;
-  int length = 0;
-};
-
 // Gives the device's table exactly these sources, and touches no rule that stays.
-void SetSourceRules(int device_index, const std::set<SourcePrefix>& sources);
+void SetSourceRules(int device_index, const std::set<IpPrefix>& sources);
 // Removes the rules of deleted devices, and with the last of them the rule for the main table.
 void RemoveUnusedSourceRules();
 

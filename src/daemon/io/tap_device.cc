@@ -103,16 +103,21 @@ void WaitForLastClose(int device_index) {
 
 // Makes a device keep the host's packets while the ToR is paused. Its owner may lack the right to.
 void ConfigureNeighborQueues(const std::string& device_name) {
-  // While the ToR is down, an ARP request would be lost, and the host would repeat it only after 1
-  // s.
-  std::ofstream(fmt::format("/proc/sys/net/ipv4/conf/{}/arp_evict_nocarrier", device_name)) << 0;
-  // By default, Linux gives up a resolved entry after three probes that a paused ToR leaves
-  // unanswered.
-  std::ofstream(fmt::format("/proc/sys/net/ipv4/neigh/{}/ucast_solicit", device_name)) << INT16_MAX;
-  // A paused ToR cannot restore deleted PermanentNeighbors, and the default holds about 90 frames.
-  constexpr int kFrameMemorySize = 4096;
-  std::ofstream(fmt::format("/proc/sys/net/ipv4/neigh/{}/unres_qlen_bytes", device_name))
-      << kTapQueueLength * kFrameMemorySize;
+  const auto set_parameter = [&](std::string_view directory, std::string_view name, int value) {
+    std::ofstream(fmt::format("/proc/sys/net/{}/{}/{}", directory, device_name, name)) << value;
+  };
+  // While the ToR is down, a request would be lost, and the host would repeat it only after 1 s.
+  set_parameter("ipv4/conf", "arp_evict_nocarrier", 0);
+  set_parameter("ipv6/conf", "ndisc_evict_nocarrier", 0);
+  for (const std::string_view directory : {"ipv4/neigh", "ipv6/neigh"}) {
+    // By default, Linux gives up a resolved entry after three probes that a paused ToR leaves
+    // unanswered.
+    set_parameter(directory, "ucast_solicit", INT16_MAX);
+    // A paused ToR cannot restore deleted PermanentNeighbors, and the default holds about 90
+    // frames.
+    constexpr int kFrameMemorySize = 4096;
+    set_parameter(directory, "unres_qlen_bytes", kTapQueueLength * kFrameMemorySize);
+  }
 }
 
 // A user's device cannot be paused, so its ring takes what the host sends while the ToR is late.
@@ -127,7 +132,8 @@ void RaiseRingLength(const std::string& device_name) {
 }
 
 void ConfigureNewDevice(const std::string& device_name, uint32_t mtu, const TapQdiscs& qdiscs) {
-  // The fabric carries IPv4 only, and would count the host's neighbor discovery as refused.
+  // The device can be in the machine's own namespace, which must not take the ToR as its router.
+  // `suvi netns add` turns IPv6 on where the fabric has it.
   std::ofstream(fmt::format("/proc/sys/net/ipv6/conf/{}/disable_ipv6", device_name)) << 1;
   ConfigureNeighborQueues(device_name);
   const FileDescriptor control = OpenControlSocket();
@@ -147,8 +153,9 @@ void ConfigureNewDevice(const std::string& device_name, uint32_t mtu, const TapQ
 void EnableOffloads(const FileDescriptor& queue) {
   const int header_size = sizeof(VirtioHeader);
   CheckSystemCall(ioctl(queue.get(), TUNSETVNETHDRSZ, &header_size), "TUNSETVNETHDRSZ");
-  CheckSystemCall(ioctl(queue.get(), TUNSETOFFLOAD, uintptr_t{TUN_F_CSUM | TUN_F_TSO4}),
-                  "TUNSETOFFLOAD");
+  CheckSystemCall(
+      ioctl(queue.get(), TUNSETOFFLOAD, uintptr_t{TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6}),
+      "TUNSETOFFLOAD");
 }
 
 // `type` is RTM_NEWLINKPROP or RTM_DELLINKPROP.
@@ -302,13 +309,13 @@ std::optional<std::string> FindDeviceName(const TapRecord& record) {
   return FindName(record.device_index);
 }
 
-void ReplaceSteeringProgram(const TapDevice& device, Ipv4Address host_address,
+void ReplaceSteeringProgram(const TapDevice& device, const HostAddresses& host,
                             const ClassPlan& classes) {
   const TakenFrameLog log(device.counter);
   *log.steering_hash() = 0;
   SetProgram(device.queues[0], TUNSETSTEERINGEBPF,
-             LoadSteeringProgram(device.counter, host_address, classes));
-  *log.steering_hash() = HashSteeringClasses(classes);
+             LoadSteeringProgram(device.counter, host, classes));
+  *log.steering_hash() = HashSteeringProgram(host, classes);
 }
 
 TapDevice CreateTapDevice(const std::filesystem::path& run_directory, HostIndex host,
@@ -318,8 +325,9 @@ TapDevice CreateTapDevice(const std::filesystem::path& run_directory, HostIndex 
   FileDescriptor steering_program;
   try {
     device.counter = CreateFrameCounter();
-    steering_program = LoadSteeringProgram(device.counter, settings.host_address, settings.classes);
-    *TakenFrameLog(device.counter).steering_hash() = HashSteeringClasses(settings.classes);
+    steering_program = LoadSteeringProgram(device.counter, settings.host, settings.classes);
+    *TakenFrameLog(device.counter).steering_hash() =
+        HashSteeringProgram(settings.host, settings.classes);
   } catch (const std::system_error& error) {
     PrintWarning(fmt::format(
         "all flows of host {} share one queue, and tap_kernel_drop may omit its frames: {}", host,

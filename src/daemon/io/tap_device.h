@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/units.h"
-#include "core/config/class_plan.h"
+#include "daemon/io/bpf_packet_fields.h"
 #include "daemon/io/network_namespace.h"
 #include "daemon/io/tap_queue_layout.h"
 
@@ -51,12 +51,12 @@ struct TapDevice {
 struct TapSettings {
   uint32_t mtu = 0;
   Rate link_rate;
-  Ipv4Address host_address = 0;
+  HostAddresses host;
   ClassPlan classes;
 };
 
 // Gives a multi-queue device the steering program for `classes`.
-void ReplaceSteeringProgram(const TapDevice& device, Ipv4Address host_address,
+void ReplaceSteeringProgram(const TapDevice& device, const HostAddresses& host,
                             const ClassPlan& classes);
 
 // Creates or takes over the device record.device_name in the thread's namespace, up, and completes

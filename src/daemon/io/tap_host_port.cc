@@ -69,9 +69,10 @@ bool IsReady(const std::future<Result>& future) {
 HostIoState TapHostPort::OpenDevice(const TapRecord& record, const SwitchConfig& config,
                                     HostPortIndex port) {
   const HostLocation host{config.id, port};
-  TapDevice device = OpenTapDevice(".", config.addresses.GetHostIndex(host), record,
-                                   {config.settings.host_mtu, config.host_ports[port].rate,
-                                    config.addresses.GetHostAddress(host), config.classes});
+  TapDevice device =
+      OpenTapDevice(".", config.addresses.GetHostIndex(host), record,
+                    {config.settings.host_mtu, config.host_ports[port].rate,
+                     HostAddresses::FromPlan(config.addresses, host), config.classes});
   HostIoState state{.is_tap = true};
   if (device.queues.empty()) return state;
   const NamespaceScope scope(device.location.namespace_file);
@@ -256,12 +257,12 @@ void TapHostPort::UpdateSteering() {
     monitor_->steering_task.Poll(false, [] { return true; });
   if (monitor_->steering_task.is_running() || steered_classes_ == config_.classes) return;
   steered_classes_ = config_.classes;
-  const Ipv4Address address = config_.addresses.GetHostAddress({config_.id, storage_.port});
+  const auto host = HostAddresses::FromPlan(config_.addresses, {config_.id, storage_.port});
   monitor_->steering_task.Poll(
-      *taken_frames_.steering_hash() != HashSteeringClasses(config_.classes),
-      [&device = *device_, address, classes = config_.classes] {
+      *taken_frames_.steering_hash() != HashSteeringProgram(host, config_.classes),
+      [&device = *device_, host, classes = config_.classes] {
         try {
-          ReplaceSteeringProgram(device, address, classes);
+          ReplaceSteeringProgram(device, host, classes);
         } catch (const std::system_error& error) {
           PrintWarning(std::string("a TAP device keeps its former classes: ") + error.what());
         }

@@ -20,9 +20,22 @@ using bpf::Compute, bpf::LoadMapAddress, bpf::LoadPacketField, bpf::LoadProgram;
 constexpr uint32_t kTcxIngress = 46;
 constexpr uint32_t kTcxEgress = 47;
 constexpr int32_t kTcxNext = -1;
+constexpr int32_t kTcxDrop = 2;
 // Of one hook.
 constexpr uint32_t kMaxProgramCount = 64;
 constexpr uint32_t kCounterKey = 0;
+
+// Linux sends an MLD report when a device gets an IPv6 address or its carrier, which is before the
+// ToR reads it. No ToR needs one, and it would count as a lost frame.
+bpf::Program DropListenerReport() {
+  // The destination is 33:33:00:00:00:16 (RFC 3810, section 5.2.14).
+  const bpf::Program drop =
+      bpf::Join({Compute(BPF_MOV, BPF_REG_0, kTcxDrop), {{.code = BPF_JMP | BPF_EXIT}}});
+  return bpf::Join({bpf::LoadFrameBytes(BPF_W, 0),
+                    bpf::SkipIf(BPF_REG_0, BPF_JNE, 0x3333'0000,
+                                {bpf::LoadFrameBytes(BPF_H, 4),
+                                 bpf::SkipIf(BPF_REG_0, BPF_JNE, 0x16, {drop})})});
+}
 
 bool AttachToTcx(int device_index, uint32_t hook, const FileDescriptor& program) {
   return bpf_prog_attach(program.get(), device_index, static_cast<bpf_attach_type>(hook), 0) == 0;
@@ -86,9 +99,10 @@ FileDescriptor LoadDroppingFilter() {
 
 bool AttachHookPrograms(int device_index, const FileDescriptor& counter, bool is_owned) {
   const FileDescriptor egress_program = LoadProgram(
-      BPF_PROG_TYPE_SCHED_CLS, {LoadMapAddress(BPF_REG_1, counter),
-                                CountFrames(BPF_REG_1, offsetof(SentFrameCounts, offered_count)),
-                                Compute(BPF_MOV, BPF_REG_0, kTcxNext)});
+      BPF_PROG_TYPE_SCHED_CLS,
+      {is_owned ? DropListenerReport() : bpf::Program(), LoadMapAddress(BPF_REG_1, counter),
+       CountFrames(BPF_REG_1, offsetof(SentFrameCounts, offered_count)),
+       Compute(BPF_MOV, BPF_REG_0, kTcxNext)});
   // DetachHookPrograms recognizes it by the counter.
   const FileDescriptor ingress_program =
       LoadProgram(BPF_PROG_TYPE_SCHED_CLS,

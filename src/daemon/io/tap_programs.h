@@ -51,7 +51,7 @@ struct FrameCounterValue {
   uint64_t begun_count = 0;
   // See TakenFrameLog.
   std::array<uint64_t, kTapQueueCount> taken_counts{};
-  // HashSteeringClasses of the attached program.
+  // HashSteeringProgram of the attached program.
   uint64_t steering_hash = 0;
   // Of the group that has last taken each queue.
   std::array<uint64_t, kTapQueueCount> queue_classes{};

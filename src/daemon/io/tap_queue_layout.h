@@ -13,9 +13,10 @@
 
 namespace suvi {
 
-// Frames that are not IPv4, and packets other than TCP that the host forwards from another source
-// address. No socket can be blocked for them, so the ToR always reads this queue, and drops from
-// its largest flows. It is also the only queue of a device that the user has created.
+// Frames that are not IP, neighbor discovery, and packets other than TCP that the host forwards
+// from another source address. No socket can be blocked for them, so the ToR always reads this
+// queue, and drops from its largest flows. It is also the only queue of a device that the user has
+// created.
 inline constexpr size_t kUnpausedQueue = 0;
 // The first of one for each class. TCP slows down on ECN marks, so its backlog can be in the ToR,
 // where each flow has its turn.

@@ -5,18 +5,16 @@
 
 #include "base/errors.h"
 #include "core/custody/custody_checksum.h"
-#include "daemon/io/bpf_classifier.h"
 
 namespace suvi {
 namespace {
 
-using bpf::Combine, bpf::Compute, bpf::Compute32, bpf::Join, bpf::LoadFrameBytes, bpf::LoadHalfWord,
+using bpf::Combine, bpf::Compute, bpf::Compute32, bpf::Join, bpf::LoadHalfWord,
     bpf::LoadPacketField, bpf::LoadVariable, bpf::LoadWord, bpf::Program, bpf::SkipIf,
-    bpf::SkipIfRegisters, bpf::StoreVariable, bpf::StoreWord, bpf::UpdateAtomically,
-    bpf::UpdateAtomically32;
+    bpf::SkipIfLaterFragment, bpf::SkipIfRegisters, bpf::SkipUnlessFragment, bpf::StoreVariable,
+    bpf::StoreWord, bpf::UpdateAtomically, bpf::UpdateAtomically32;
 
-// Each index is the top bits of a product with this factor: Fibonacci hashing.
-constexpr uint32_t kHashFactor = 0x9e3779b1;
+constexpr uint32_t kHashFactor = kSteeringHashFactor;
 constexpr int kGroupShift = 32 - std::countr_zero(kSteeringGroupCount);
 // TCP has the upper half of the slots, because its queues are seldom paused.
 constexpr size_t kFirstTcpSlot = kFlowSlotCount / 2;
@@ -25,13 +23,6 @@ constexpr int kSlotShift = 32 - std::countr_zero(kFirstTcpSlot);
 constexpr uint32_t kFragmentFlag = 4;
 constexpr uint32_t kClassMask = kTrafficClassCount - 1;
 constexpr int kWordShift = 3;
-
-constexpr size_t kMinFrameSize = kEthernetHeaderSize + kMinIpv4HeaderSize;
-constexpr size_t kEtherTypeOffset = kEthernetHeaderSize - sizeof kIpv4EtherType;
-constexpr size_t kFragmentFieldOffset = kEthernetHeaderSize + offsetof(iphdr, frag_off);
-constexpr size_t kProtocolOffset = kEthernetHeaderSize + offsetof(iphdr, protocol);
-constexpr size_t kSourceOffset = kEthernetHeaderSize + offsetof(iphdr, saddr);
-constexpr size_t kDestinationOffset = kEthernetHeaderSize + offsetof(iphdr, daddr);
 
 constexpr size_t kEnteredOffset = offsetof(FrameCounterValue, sent.entered_counts);
 constexpr size_t kTakenOffset = offsetof(FrameCounterValue, taken_counts);
@@ -48,11 +39,8 @@ constexpr uint8_t kClass = BPF_REG_8;
 constexpr uint8_t kCounter = BPF_REG_9;
 
 enum Variable : int {
-  kFragmentField = bpf::kClassifierVariableCount,
-  // Both ports, also of a first fragment.
-  kPorts,
   // Of the addresses and the protocol.
-  kPairHash,
+  kPairHash = bpf::kPacketVariableCount,
   // What the packet adds to a SteeringChoice::state.
   kStateIncrement,
   // The packet's own class.
@@ -60,52 +48,10 @@ enum Variable : int {
   // Of datagram_classes, without a class.
   kDatagramKey,
 };
-using bpf::kDestination, bpf::kProtocol, bpf::kSource;
-
-Program StoreFrameBytes(int variable, uint8_t size_code, size_t offset) {
-  return Join({LoadFrameBytes(size_code, offset), StoreVariable(variable, BPF_REG_0)});
-}
+using bpf::kDestination, bpf::kFragmentField, bpf::kPorts, bpf::kProtocol, bpf::kSource;
 
 Program AddVariable(uint8_t target, int variable) {
   return Join({LoadVariable(BPF_REG_5, variable), Combine(BPF_ADD, target, BPF_REG_5)});
-}
-
-// Runs `body` unless the packet is a later fragment.
-Program SkipIfLaterFragment(std::initializer_list<Program> body) {
-  return Join(
-      {LoadVariable(BPF_REG_0, kFragmentField), SkipIf(BPF_REG_0, BPF_JSET, IP_OFFMASK, body)});
-}
-
-// Runs `body` if the packet is a fragment.
-Program SkipUnlessFragment(std::initializer_list<Program> body) {
-  return Join({LoadVariable(BPF_REG_0, kFragmentField), SkipIf(BPF_REG_0, BPF_JEQ, 0, body)});
-}
-
-Program StorePorts() {
-  Program has_ports = Compute(BPF_MOV, BPF_REG_2, 0);
-  for (int protocol = 0; protocol <= UINT8_MAX; ++protocol) {
-    if (!HasPorts(protocol)) continue;
-    has_ports =
-        Join({has_ports, SkipIf(BPF_REG_1, BPF_JNE, protocol, {Compute(BPF_MOV, BPF_REG_2, 1)})});
-  }
-  // kQueue becomes the end of the ports.
-  const Program load_ports = Join(
-      {LoadFrameBytes(BPF_B, kEthernetHeaderSize), Combine(BPF_MOV, kQueue, BPF_REG_0),
-       Compute(BPF_AND, kQueue, 15), Compute(BPF_LSH, kQueue, 2),
-       Compute(BPF_ADD, kQueue, kEthernetHeaderSize + sizeof(uint32_t)),
-       LoadPacketField(BPF_REG_0, offsetof(__sk_buff, len)),
-       SkipIfRegisters(BPF_REG_0, BPF_JLT, kQueue,
-                       {Compute(BPF_SUB, kQueue, sizeof(uint32_t)),
-                        bpf::LoadFrameBytesAt(BPF_W, kQueue), StoreVariable(kPorts, BPF_REG_0)})});
-  return Join({Compute(BPF_MOV, BPF_REG_0, 0), StoreVariable(kPorts, BPF_REG_0),
-               SkipIfLaterFragment({LoadVariable(BPF_REG_1, kProtocol), has_ports,
-                                    SkipIf(BPF_REG_2, BPF_JEQ, 0, {load_ports})}),
-               // No rule sees the ports of a fragment.
-               LoadVariable(BPF_REG_1, kPorts),
-               SkipUnlessFragment({Compute(BPF_MOV, BPF_REG_1, 0)}),
-               Combine(BPF_MOV, BPF_REG_2, BPF_REG_1), Compute(BPF_RSH, BPF_REG_1, 16),
-               Compute(BPF_AND, BPF_REG_2, UINT16_MAX), StoreVariable(bpf::kSourcePort, BPF_REG_1),
-               StoreVariable(bpf::kDestinationPort, BPF_REG_2)});
 }
 
 Program StoreVariables() {
@@ -117,12 +63,7 @@ Program StoreVariables() {
                     LoadPacketField(BPF_REG_1, offsetof(__sk_buff, gso_size)),
                     SkipIf(BPF_REG_1, BPF_JEQ, 0,
                            {LoadPacketField(BPF_REG_0, offsetof(__sk_buff, len))})})});
-  return Join({StoreFrameBytes(bpf::kTypeOfService, BPF_B, kEthernetHeaderSize + 1),
-               StoreFrameBytes(kDestination, BPF_W, kDestinationOffset),
-               LoadFrameBytes(BPF_H, kFragmentFieldOffset),
-               Compute(BPF_AND, BPF_REG_0, IP_MF | IP_OFFMASK),
-               StoreVariable(kFragmentField, BPF_REG_0), StorePorts(), count_frames,
-               Compute(BPF_LSH, BPF_REG_0, SteeringChoice::kCountShift),
+  return Join({count_frames, Compute(BPF_LSH, BPF_REG_0, SteeringChoice::kCountShift),
                StoreVariable(kStateIncrement, BPF_REG_0), LoadVariable(BPF_REG_0, kSource),
                Compute32(BPF_MUL, BPF_REG_0, kHashFactor), AddVariable(BPF_REG_0, kDestination),
                Compute32(BPF_MUL, BPF_REG_0, kHashFactor), AddVariable(BPF_REG_0, kProtocol),
@@ -219,11 +160,11 @@ Program FollowFirstFragment() {
   constexpr uint8_t kField = BPF_REG_2;
   constexpr uint8_t kEntry = BPF_REG_3;
   constexpr uint8_t kZero = BPF_REG_4;
-  Program program = Join({LoadFrameBytes(BPF_H, kEthernetHeaderSize + offsetof(iphdr, id)),
-                          LoadVariable(kKey, kPairHash), Compute(BPF_LSH, kKey, 16),
-                          Combine(BPF_OR, kKey, BPF_REG_0), Compute(BPF_LSH, kKey, kWordShift),
-                          Compute(BPF_OR, kKey, kClassMask + 1), StoreVariable(kDatagramKey, kKey),
-                          LoadVariable(kField, kFragmentField), Compute(BPF_MOV, kZero, 0)});
+  Program program = Join({LoadVariable(BPF_REG_0, bpf::kDatagramId), LoadVariable(kKey, kPairHash),
+                          Compute(BPF_LSH, kKey, 16), Combine(BPF_OR, kKey, BPF_REG_0),
+                          Compute(BPF_LSH, kKey, kWordShift), Compute(BPF_OR, kKey, kClassMask + 1),
+                          StoreVariable(kDatagramKey, kKey), LoadVariable(kField, kFragmentField),
+                          Compute(BPF_MOV, kZero, 0)});
   for (size_t index = 0; index < kOpenDatagramCount; ++index) {
     const size_t offset = kDatagramOffset + (index << kWordShift);
     // A last fragment removes the entry, and a first one that of an abandoned datagram.
@@ -314,43 +255,39 @@ Program EnterGroup() {
 }
 
 // Without `classes`, all packets have the default class, and their groups do not move.
-Program SelectPausableQueue(const ClassPlan* classes) {
-  const Program select_class =
-      classes == nullptr ? Compute(BPF_MOV, kClass, kDefaultClass)
-                         : Join({bpf::Classify(*classes, kClass), StoreVariable(kOwnClass, kClass),
-                                 EnterFlowSlot(), SkipUnlessFragment({FollowFirstFragment()})});
+Program SelectPausableQueue(const HostAddresses& host, const ClassPlan* classes) {
+  const Program select_class = classes == nullptr
+                                   ? Compute(BPF_MOV, kClass, kDefaultClass)
+                                   : Join({bpf::Classify(*classes, host.has_ipv6(), kClass),
+                                           StoreVariable(kOwnClass, kClass), EnterFlowSlot(),
+                                           SkipUnlessFragment({FollowFirstFragment()})});
   return Join(
       {StoreVariables(), select_class, SelectClassQueue(kTcpQueue),
        LoadVariable(BPF_REG_0, kProtocol),
-       SkipIf(BPF_REG_0, BPF_JEQ, IPPROTO_TCP,
-              {Compute(BPF_MOV, kQueue, kIcmpQueue),
-               Compute(BPF_MUL, BPF_REG_0, kTrafficClassCount), Combine(BPF_ADD, BPF_REG_0, kClass),
-               SkipIf(BPF_REG_0, BPF_JEQ, IPPROTO_ICMP * kTrafficClassCount + kDefaultClass,
-                      {classes == nullptr ? SelectFirstChoice(kQueue) : EnterGroup()})})});
+       SkipIf(
+           BPF_REG_0, BPF_JEQ, IPPROTO_TCP,
+           {Compute(BPF_MOV, kQueue, kIcmpQueue), Compute(BPF_MUL, BPF_REG_0, kTrafficClassCount),
+            Combine(BPF_ADD, BPF_REG_0, kClass),
+            SkipIf(BPF_REG_0, BPF_JEQ, IPPROTO_ICMP * kTrafficClassCount + kDefaultClass,
+                   {SkipIf(BPF_REG_0, BPF_JEQ, IPPROTO_ICMPV6 * kTrafficClassCount + kDefaultClass,
+                           {classes == nullptr ? SelectFirstChoice(kQueue) : EnterGroup()})})})});
 }
 
-Program SelectIpv4Queue(Ipv4Address host_address, const ClassPlan* classes) {
+Program SelectIpQueue(const HostAddresses& host, const ClassPlan* classes) {
   // Sets register 0 to zero unless the packet was forwarded. A tunnel's packets have the host's
   // address, whether or not it has forwarded their contents.
   const Program check_forwarding =
-      Join({LoadVariable(BPF_REG_0, kSource), Compute32(BPF_XOR, BPF_REG_0, host_address),
+      Join({LoadVariable(BPF_REG_0, bpf::kSourceDifference),
             SkipIf(BPF_REG_0, BPF_JEQ, 0,
                    {LoadPacketField(BPF_REG_0, offsetof(__sk_buff, ingress_ifindex))})});
-  return Join({StoreFrameBytes(kSource, BPF_W, kSourceOffset),
-               StoreFrameBytes(kProtocol, BPF_B, kProtocolOffset),
-               Compute(BPF_XOR, BPF_REG_0, IPPROTO_TCP),
+  return Join({LoadVariable(BPF_REG_0, kProtocol), Compute(BPF_XOR, BPF_REG_0, IPPROTO_TCP),
                SkipIf(BPF_REG_0, BPF_JEQ, 0, {check_forwarding}),
-               SkipIf(BPF_REG_0, BPF_JNE, 0, {SelectPausableQueue(classes)})});
-}
-
-bool HasIpv4Header(Bytes frame) {
-  return frame.size() >= kMinFrameSize &&
-         LoadInteger<uint16_t>(&frame[kEtherTypeOffset]) == kIpv4EtherType;
+               SkipIf(BPF_REG_0, BPF_JNE, 0, {SelectPausableQueue(host, classes)})});
 }
 
 }  // namespace
 
-FileDescriptor LoadSteeringProgram(const FileDescriptor& counter, Ipv4Address host_address,
+FileDescriptor LoadSteeringProgram(const FileDescriptor& counter, const HostAddresses& host,
                                    const ClassPlan& classes) {
   const auto load_program = [&](const ClassPlan* used_classes) {
     return bpf::LoadProgram(
@@ -358,11 +295,7 @@ FileDescriptor LoadSteeringProgram(const FileDescriptor& counter, Ipv4Address ho
         {bpf::LoadMapAddress(kCounter, counter),
          CountFrames(kCounter, offsetof(FrameCounterValue, begun_count)),
          Compute(BPF_MOV, kQueue, kUnpausedQueue),
-         LoadPacketField(BPF_REG_0, offsetof(__sk_buff, len)),
-         SkipIf(BPF_REG_0, BPF_JLT, kMinFrameSize,
-                {LoadFrameBytes(BPF_H, kEtherTypeOffset),
-                 SkipIf(BPF_REG_0, BPF_JNE, kIpv4EtherType,
-                        {SelectIpv4Queue(host_address, used_classes)})}),
+         bpf::SkipUnlessIpPacket(host, {SelectIpQueue(host, used_classes)}),
          AddressQueue(BPF_REG_1, kQueue), CountFrames(BPF_REG_1, kEnteredOffset),
          Combine(BPF_MOV, BPF_REG_0, kQueue)});
   };
@@ -376,31 +309,25 @@ FileDescriptor LoadSteeringProgram(const FileDescriptor& counter, Ipv4Address ho
   }
 }
 
-uint64_t HashSteeringClasses(const ClassPlan& classes) {
-  const Program program = bpf::Classify(classes, kClass);
+uint64_t HashSteeringProgram(const HostAddresses& host, const ClassPlan& classes) {
+  const Program program =
+      Join({bpf::SkipUnlessIpPacket(host, {}), bpf::Classify(classes, host.has_ipv6(), kClass)});
   return HashStoredBytes(program.data(), std::span(program).size_bytes());
 }
 
 std::optional<size_t> GetFlowSlotIndex(Bytes frame) {
-  if (!HasIpv4Header(frame)) return std::nullopt;
-  const uint8_t protocol = frame[kProtocolOffset];
-  uint32_t hash = LoadInteger<uint32_t>(&frame[kSourceOffset]) * kHashFactor;
-  hash = (hash + LoadInteger<uint32_t>(&frame[kDestinationOffset])) * kHashFactor;
-  hash = (hash + protocol) * kHashFactor;
-  const size_t ports_offset = kEthernetHeaderSize + size_t{4} * (frame[kEthernetHeaderSize] & 15);
-  if (HasPorts(protocol) && frame.size() >= ports_offset + sizeof(uint32_t) &&
-      (LoadInteger<uint16_t>(&frame[kFragmentFieldOffset]) & IP_OFFMASK) == 0) {
-    hash += LoadInteger<uint32_t>(&frame[ports_offset]);
-  }
-  hash *= kHashFactor;
+  const std::optional<PacketFields> fields = PacketFields::Read(frame);
+  if (!fields) return std::nullopt;
+  uint32_t hash = (fields->source * kHashFactor + fields->destination) * kHashFactor;
+  hash = ((hash + fields->protocol) * kHashFactor + fields->ports) * kHashFactor;
   return ((hash ^ hash >> 16) * kHashFactor >> kSlotShift) +
-         (protocol == IPPROTO_TCP ? kFirstTcpSlot : 0);
+         (fields->protocol == IPPROTO_TCP ? kFirstTcpSlot : 0);
 }
 
 std::optional<size_t> GetGroupIndex(Bytes frame) {
-  if (!HasIpv4Header(frame)) return std::nullopt;
-  const uint32_t key = LoadInteger<uint32_t>(&frame[kDestinationOffset]) + frame[kProtocolOffset];
-  return key * kHashFactor >> kGroupShift;
+  const std::optional<PacketFields> fields = PacketFields::Read(frame);
+  if (!fields) return std::nullopt;
+  return (fields->destination + fields->protocol) * kHashFactor >> kGroupShift;
 }
 
 }  // namespace suvi

@@ -12,19 +12,18 @@
 //    takes the shortest queue whenever none of its frames is left in the device or the ToR.
 #pragma once
 
-#include "base/ids.h"
-#include "core/config/class_plan.h"
+#include "daemon/io/bpf_packet_fields.h"
 #include "daemon/io/tap_programs.h"
 
 namespace suvi {
 
 // For TUNSETSTEERINGEBPF. It also counts the entered frames. Throws std::system_error.
-FileDescriptor LoadSteeringProgram(const FileDescriptor& counter, Ipv4Address host_address,
+FileDescriptor LoadSteeringProgram(const FileDescriptor& counter, const HostAddresses& host,
                                    const ClassPlan& classes);
-// Differs for plans that give different programs.
-uint64_t HashSteeringClasses(const ClassPlan& classes);
+// Differs for arguments that give different programs.
+uint64_t HashSteeringProgram(const HostAddresses& host, const ClassPlan& classes);
 
-// These repeat the program's arithmetic. They return nothing unless `frame` has an IPv4 header.
+// These repeat the program's arithmetic. They return nothing if PacketFields::Read does.
 std::optional<size_t> GetFlowSlotIndex(Bytes frame);
 // Within the groups of one class.
 std::optional<size_t> GetGroupIndex(Bytes frame);

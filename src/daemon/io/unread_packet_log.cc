@@ -4,9 +4,8 @@
 
 #include <algorithm>
 
-#include "core/config/address_plan.h"
-#include "core/wire/ip_packet.h"
 #include "daemon/io/frame_cursor.h"
+#include "daemon/io/offload_headers.h"
 #include "daemon/io/peer_queue.h"
 
 namespace suvi {
@@ -16,10 +15,8 @@ namespace {
 constexpr size_t kMinWriteOverhead = 256;
 
 bool HasIpPacket(const iovec& frame) {
-  constexpr size_t kEtherTypeOffset = kLengthPrefixSize + 2 * sizeof(MacAddress);
-  return frame.iov_len >= kLengthPrefixSize + kEthernetHeaderSize &&
-         LoadInteger<uint16_t>(static_cast<const uint8_t*>(frame.iov_base) + kEtherTypeOffset) ==
-             kIpv4EtherType;
+  const Bytes bytes(static_cast<const uint8_t*>(frame.iov_base), frame.iov_len);
+  return bytes.size() >= kLengthPrefixSize && HasIpEtherType(bytes.subspan(kLengthPrefixSize));
 }
 
 }  // namespace

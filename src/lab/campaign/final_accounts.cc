@@ -53,7 +53,7 @@ void CheckRackCounters(const SimulatedSwitch& process, const RackAccount& accoun
   require_equal("refused", counters.refused.GetTotal(),
                 account.GetReadCount(FrameDefect::kTruncatedEthernet) +
                     account.GetReadCount(FrameDefect::kTruncatedPacket) +
-                    account.GetReadCount(FrameDefect::kIpv6));
+                    account.GetReadCount(FrameDefect::kWrongFamily));
   const uint64_t confirmed = counters.confirmed.Get();
   const uint64_t unconfirmed = counters.unconfirmed.GetTotal();
   Require(confirmed <= account.arrived_count && account.arrived_count <= confirmed + unconfirmed,

@@ -330,8 +330,15 @@ std::vector<DutyCycle> GenerateDutyCycles(Choices& choices, size_t switch_count)
 }
 
 Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
+  const bool has_ipv6 = variant == ScenarioVariant::kIpv6;
+  if (has_ipv6) {
+    using enum ScenarioVariant;
+    variant = Choices(MixBits(seed) + 6)
+                  .Pick({kDefault, kDefault, kDefault, kShortHold, kApply, kCrashes, kStaleState,
+                         kLateBatches});
+  }
   const bool has_short_hold = variant == ScenarioVariant::kShortHold;
-  Scenario scenario = GenerateBaseScenario(seed);
+  Scenario scenario = GenerateBaseScenario(seed, has_ipv6);
   Choices choices(MixBits(~seed));
   if (variant == ScenarioVariant::kMoves) {
     scenario.has_moves = true;
@@ -365,12 +372,17 @@ Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
   return scenario;
 }
 
-Scenario GenerateBaseScenario(uint64_t seed) {
+Scenario GenerateBaseScenario(uint64_t seed, bool has_ipv6) {
   Choices choices(seed);
   Scenario scenario;
   scenario.seed = seed;
   scenario.topology = choices.DrawChance(0.5) ? GenerateClos(choices) : GenerateGraph(choices);
   scenario.topology.settings = GenerateSettings(choices);
+  if (has_ipv6) {
+    AssignIpv6Addresses(scenario.topology, ParseNetwork6("fd00:5::/48"));
+    scenario.topology.settings.host_mtu =
+        std::max<uint32_t>(scenario.topology.settings.host_mtu, 1280);
+  }
   scenario.model = GenerateModel(choices, scenario.topology.settings);
   scenario.traffic = GenerateTraffic(choices);
   if (choices.DrawChance(0.2)) scenario.warm_up = choices.DrawUniform(10 * kPeriod);

@@ -97,11 +97,13 @@ enum class ScenarioVariant : uint8_t {
   kLateBatches,
   // Instead of the faults and traffic: machines are replaced, and return; see move_check.h.
   kMoves,
+  // The same seed of one of several other variants, with half of the flows on IPv6.
+  kIpv6,
 };
 template <>
 inline constexpr auto kEnumNames<ScenarioVariant> =
     std::to_array<std::string_view>({"default", "short-hold", "slow-checks", "apply", "crashes",
-                                     "stale-state", "overload", "late-batches", "moves"});
+                                     "stale-state", "overload", "late-batches", "moves", "ipv6"});
 
 struct Scenario {
   uint64_t seed = 0;
@@ -133,7 +135,7 @@ struct Scenario {
 Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant = ScenarioVariant::kDefault);
 // The same on one machine, without duty cycles, DatagramImpairments, wraps, handovers or
 // repeated crashes.
-Scenario GenerateBaseScenario(uint64_t seed);
+Scenario GenerateBaseScenario(uint64_t seed, bool has_ipv6 = false);
 
 // Returns duty cycles of 3 to 100 probe periods for some switches, by SwitchId.
 std::vector<DutyCycle> GenerateDutyCycles(Choices& choices, size_t switch_count);

@@ -14,17 +14,27 @@ constexpr uint8_t kFirstUnassignedProtocol = 200;
 // The low byte of the ports of a PacketSeries. That of any other flow is its index at its host.
 constexpr uint8_t kSeriesPortByte = 0xff;
 
-TestFlow MakeFlow(const Topology& topology, HostIndex source, HostIndex destination) {
-  const HostLocation location = GetHostLocation(topology, source);
+}  // namespace
+
+// The family takes nothing from `choices_`, so a seed has the same traffic with and without IPv6.
+TestFlow TestHosts::MakeFlow(HostIndex source, HostIndex destination) const {
+  const Topology& topology = fabric_.topology();
+  const uint64_t draw = MixBits(MixBits(scenario_.seed + 6) + ledger_.flows().size());
+  const auto get_address = [&](HostIndex host) -> IpAddress {
+    const HostLocation location = GetHostLocation(topology, host);
+    if (!topology.addresses.has_ipv6() || draw % 2 == 0)
+      return topology.addresses.GetHostAddress(location);
+    // The default address, or another of the port's prefix.
+    IpAddress address = topology.addresses.GetIpv6HostAddress(location);
+    if (draw % 4 == 1) address.low = draw;
+    return address;
+  };
   return {.source = source,
           .destination = destination,
-          .source_address = topology.addresses.GetHostAddress(location),
-          .destination_address =
-              topology.addresses.GetHostAddress(GetHostLocation(topology, destination)),
-          .gateway_mac = AddressPlan::GetGatewayMac(location.rack)};
+          .source_address = get_address(source),
+          .destination_address = get_address(destination),
+          .gateway_mac = AddressPlan::GetGatewayMac(GetHostLocation(topology, source).rack)};
 }
-
-}  // namespace
 
 TestHosts::TestHosts(SimulatedFabric& fabric, const Scenario& scenario, PacketLedger& ledger)
     : fabric_(fabric),
@@ -39,8 +49,7 @@ TestHosts::TestHosts(SimulatedFabric& fabric, const Scenario& scenario, PacketLe
 void TestHosts::AddFlows(HostIndex source) {
   for (uint32_t index = 0; index < scenario_.traffic.flows_per_host; ++index) {
     const bool is_incast = choices_.DrawChance(scenario_.traffic.incast_fraction);
-    TestFlow flow =
-        MakeFlow(fabric_.topology(), source, is_incast ? 0 : choices_.DrawBelow(hosts_.size()));
+    TestFlow flow = MakeFlow(source, is_incast ? 0 : choices_.DrawBelow(hosts_.size()));
     flow.protocol = choices_.Pick<uint8_t>(
         {kTcp, kUdp, kUdp, static_cast<uint8_t>(kFirstUnassignedProtocol + index)});
     if (flow.protocol < kFirstUnassignedProtocol) flow.ports = choices_.DrawBits() << 8 | index;
@@ -101,7 +110,7 @@ void TestHosts::ScheduleBurst(uint32_t& remaining_count) {
 }
 
 void TestHosts::ScheduleSeries(const PacketSeries& series) {
-  TestFlow flow = MakeFlow(fabric_.topology(), series.source, series.destination);
+  TestFlow flow = MakeFlow(series.source, series.destination);
   flow.protocol = kUdp;
   flow.ports = ledger_.flows().size() << 8 | kSeriesPortByte;
   const uint32_t flow_index = ledger_.AddFlow(flow);
@@ -183,8 +192,11 @@ TimePoint TestHosts::Read(HostIndex index, TimePoint now) {
 TimePoint TestHosts::Write(Host& host, TimePoint now) {
   StreamPipe& pipe = host.connection->to_switch;
   for (; !host.backlog.empty(); host.backlog.pop_front()) {
-    const ScheduledPacket& next = host.backlog.front();
+    ScheduledPacket& next = host.backlog.front();
     if (now < next.time) return next.time;
+    if (!ledger_.flows()[next.flow].source_address.is_ipv4()) {
+      next.packet.size = std::max<uint16_t>(next.packet.size, TestPacket::kMinIpv6Size);
+    }
     const size_t size = kEthernetSize + next.packet.size + next.packet.padding_size;
     if (pipe.GetFreeSpace() < kLengthPrefixSize + size) break;
     host.written.back().second.push_back(ledger_.entries().size());

@@ -41,6 +41,7 @@ class TestHosts : public HostDriver {
     TimePoint next_read_time;
   };
 
+  [[nodiscard]] TestFlow MakeFlow(HostIndex source, HostIndex destination) const;
   void AddFlows(HostIndex source);
   TestPacket DrawPacket();
   // Sets the DSCP of the flow's next packet.

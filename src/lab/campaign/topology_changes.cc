@@ -66,6 +66,7 @@ Topology DrawSecondTopology(const Topology& first, Choices& choices) {
     AddLink(second, ids[from], ids[to], draw_rate(link.rate), link.delay);
   }
   AssignHostAddresses(second);
+  if (first.addresses.has_ipv6()) AssignIpv6Addresses(second, first.addresses.network6);
   // Flows change their class while they have packets in custody.
   second.classes.rules.push_back({.traffic_class = kBulkClass, .ports = {{1, UINT16_MAX / 4}}});
   // The other ports inherit the packets of a removed one, beyond an explicit ingress_buffer.

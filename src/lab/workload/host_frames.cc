@@ -246,6 +246,8 @@ ReceivedFrame FrameCodec::Parse(HostIndex receiver, Bytes frame) const {
   Bytes packet = frame.subspan(kEthernetBytes);
   const uint16_t type = Load16(&frame[12]);
   if (type == kArpType) return ParseArp(receiver, packet);
+  // The traffic hosts send no IPv6, so the gateway has only neighbor discovery for them.
+  if (type == kIpv6EtherType && !IsNeighborDiscovery(packet)) return UnusableFrame::kForeign;
   if (type != kIpType) return UnusableFrame::kNotIp;
 
   if (packet.size() < kIpBytes) return UnusableFrame::kCorrupted;

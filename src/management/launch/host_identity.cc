@@ -53,9 +53,13 @@ std::string FormatHostsFile(const Topology& topology, const std::string& machine
   std::string text;
   std::set<std::string> names;
   const auto add_name = [&](HostIndex host, const std::string& name) {
-    const Ipv4Address address = topology.addresses.GetHostAddress(GetHostLocation(topology, host));
+    const HostLocation location = GetHostLocation(topology, host);
+    const auto add_line = [&](IpAddress address) {
+      AppendLine(text, fmt::format("{} {}{}\n", FormatIpAddress(address), name, kLineSuffix));
+    };
     names.insert(name);
-    AppendLine(text, fmt::format("{} {}{}\n", FormatIpv4Address(address), name, kLineSuffix));
+    add_line(topology.addresses.GetHostAddress(location));
+    if (topology.addresses.has_ipv6()) add_line(topology.addresses.GetIpv6HostAddress(location));
   };
   for (HostIndex host = 0; host < topology.addresses.host_count(); ++host) {
     add_name(host, GetHostName(topology, host));

@@ -272,7 +272,7 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
       CreateTapDevice(fabric.directory(), host, record,
                       {topology.settings.host_mtu,
                        topology.switches[location.rack].host_ports[location.port].rate,
-                       topology.addresses.GetHostAddress(location), topology.classes});
+                       HostAddresses::FromPlan(topology.addresses, location), topology.classes});
     }
     ReconcilePorts(
         fabric,

@@ -5,10 +5,9 @@
 #include <netinet/in.h>
 
 #include <algorithm>
-#include <bit>
-#include <fstream>
 #include <set>
 
+#include "base/text_file.h"
 #include "core/config/values.h"
 #include "daemon/io/permanent_neighbors.h"
 #include "daemon/io/source_rules.h"
@@ -22,32 +21,55 @@ namespace {
 // use.
 constexpr int kRouteMetric = 4096;
 
+// Linux would join the IPv6 routes of several ports into a multipath route, if they had one metric.
+int GetRouteMetric(IpPrefix network, int device_index) {
+  return kRouteMetric + (network.address.is_ipv4() ? 0 : device_index);
+}
+
 struct InstalledRoute {
-  std::string network;
-  std::string device_name;
+  IpPrefix network;
+  int device_index = 0;
 };
 
 std::vector<InstalledRoute> ListInstalledRoutes() {
   std::vector<InstalledRoute> routes;
-  std::ifstream table("/proc/thread-self/net/route");
-  for (std::string line; std::getline(table, line);) {
-    std::array<char, IFNAMSIZ> device_name{};
-    uint32_t address = 0;
-    uint32_t metric = 0;
-    uint32_t netmask = 0;
-    if (std::sscanf(line.c_str(), "%15s %x %*x %*x %*d %*u %u %x", device_name.data(), &address,
-                    &metric, &netmask) == 4 &&
-        metric == kRouteMetric) {
-      routes.push_back(
-          {FormatIpv4Network({ntohl(address), std::popcount(netmask)}), device_name.data()});
+  for (const auto& entry : RouteSocket().RequestDump(RTM_GETROUTE, rtmsg{})) {
+    rtmsg header{};
+    std::memcpy(&header, entry.data(), sizeof header);
+    if (header.rtm_table != RT_TABLE_MAIN ||
+        (header.rtm_family != AF_INET && header.rtm_family != AF_INET6)) {
+      continue;
+    }
+    const InstalledRoute route{
+        {ReadAddress<rtmsg>(entry, RTA_DST, header.rtm_family), header.rtm_dst_len},
+        ReadAttribute<rtmsg, int>(entry, RTA_OIF)};
+    if (ReadAttribute<rtmsg, int>(entry, RTA_PRIORITY) ==
+        GetRouteMetric(route.network, route.device_index)) {
+      routes.push_back(route);
     }
   }
   return routes;
 }
 
-std::string FormatRackSubnet(const AddressPlan& addresses, RackId rack) {
+// Returns the host's default address of each family that the fabric has.
+std::vector<IpAddress> ListHostAddresses(const AddressPlan& addresses, HostLocation host) {
+  std::vector<IpAddress> list = {addresses.GetHostAddress(host)};
+  if (addresses.has_ipv6()) list.push_back(addresses.GetIpv6HostAddress(host));
+  return list;
+}
+
+// These two return a value of the family of `address`.
+IpPrefix GetRackSubnet(const AddressPlan& addresses, RackId rack, IpAddress address) {
+  if (!address.is_ipv4()) {
+    return {addresses.GetPortPrefix({rack, 0}).address, addresses.rack_prefix_length6};
+  }
   const int length = addresses.rack_prefix_length;
-  return FormatIpv4Network({addresses.GetGatewayAddress(rack) & GetNetmask(length), length});
+  return {addresses.GetGatewayAddress(rack) & GetNetmask(length), length};
+}
+
+std::string FormatGateway(const AddressPlan& addresses, HostLocation host, IpAddress address) {
+  return FormatIpAddress(address.is_ipv4() ? addresses.GetGatewayAddress(host.rack)
+                                           : addresses.GetIpv6GatewayAddress(host));
 }
 
 // Returns the other racks in which all servers' ports are on the rail of `host`.
@@ -67,81 +89,115 @@ std::set<RackId> ListRailRacks(const Topology& topology, HostIndex host) {
   return racks;
 }
 
-std::set<std::string> ListRoutedNetworks(const Topology& topology, HostIndex host,
-                                         const NamespacePorts& ports) {
+std::set<IpPrefix> ListRoutedNetworks(const Topology& topology, HostIndex host,
+                                      const NamespacePorts& ports) {
   const AddressPlan& addresses = topology.addresses;
   const TapRecord& record = ports.at(host);
-  // A container's runtime gives it no other.
-  bool needs_default_route = !record.is_attached() || !record.attachment_id.empty();
-  std::set<std::string> networks = {FormatIpv4Network(GetFabricNetwork(addresses))};
-  if (ports.size() > 1) {
-    for (const RackId rack : ListRailRacks(topology, host)) {
-      networks.insert(FormatRackSubnet(addresses, rack));
+  std::set<IpPrefix> networks = {{addresses.network, addresses.GetFabricPrefixLength()}};
+  if (addresses.has_ipv6()) networks.insert(addresses.GetIpv6FabricPrefix());
+  const std::set<RackId> rail_racks =
+      ports.size() > 1 ? ListRailRacks(topology, host) : std::set<RackId>();
+  for (const IpAddress address : ListHostAddresses(addresses, GetHostLocation(topology, host))) {
+    // A container's runtime gives it no other default route.
+    if (!record.is_attached() || !record.attachment_id.empty()) {
+      networks.insert({address.GetFirstOfPrefix(0), 0});
+    }
+    for (const RackId rack : rail_racks) networks.insert(GetRackSubnet(addresses, rack, address));
+    // Unlike its IPv4 subnet, the port's own rack is not on its link.
+    if (ports.size() > 1 && !address.is_ipv4()) {
+      networks.insert(GetRackSubnet(addresses, GetHostLocation(topology, host).rack, address));
     }
   }
   for (const HostPrefix& prefix : addresses.prefixes) {
     if (!ports.contains(addresses.GetHostIndex(prefix.host))) {
-      networks.insert(FormatIpPrefix(prefix.prefix()));
+      networks.insert(prefix.prefix());
+    } else if (prefix.length == 0) {
+      // The host that owns 0.0.0.0/0 or ::/0 is the fabric's way out.
+      networks.erase(prefix.prefix());
     }
-    // The host that owns 0.0.0.0/0 is the fabric's way out.
-    if (prefix.length == 0) needs_default_route = false;
   }
-  if (needs_default_route) networks.insert(FormatIpv4Network({0, 0}));
   return networks;
 }
 
 // Returns the networks of `addresses` that overlap a prefix that one of `ports` is about to lose.
-std::set<std::string> ListDeferredNetworks(const AddressPlan& addresses,
-                                           const AddressPlan& running_addresses,
-                                           const NamespacePorts& ports) {
-  std::set<std::string> networks;
+std::set<IpPrefix> ListDeferredNetworks(const AddressPlan& addresses,
+                                        const AddressPlan& running_addresses,
+                                        const NamespacePorts& ports) {
+  std::set<IpPrefix> networks;
   for (const HostPrefix& lost : running_addresses.prefixes) {
     if (!ports.contains(running_addresses.GetHostIndex(lost.host)) ||
         std::ranges::count(addresses.prefixes, lost) != 0) {
       continue;
     }
-    // The default route follows the removal of 0.0.0.0/0.
-    networks.insert(FormatIpPrefix(lost.prefix()));
+    // The default route follows the removal of a prefix of length 0.
+    networks.insert(lost.prefix());
     for (const HostPrefix& prefix : addresses.prefixes) {
       if (prefix.prefix().Contains(lost.address) || lost.prefix().Contains(prefix.address)) {
-        networks.insert(FormatIpPrefix(prefix.prefix()));
+        networks.insert(prefix.prefix());
       }
     }
   }
   return networks;
 }
 
-std::set<SourcePrefix> ListSources(const AddressPlan& addresses, HostLocation host) {
-  std::set<SourcePrefix> sources = {{addresses.GetHostAddress(host), 32}};
+std::set<IpPrefix> ListSources(const AddressPlan& addresses, HostLocation host) {
+  std::set<IpPrefix> sources = {{addresses.GetHostAddress(host), 32}};
+  if (addresses.has_ipv6()) sources.insert(addresses.GetPortPrefix(host));
   for (const std::vector<HostPrefix>* list : {&addresses.prefixes, &addresses.sources}) {
     for (const HostPrefix& prefix : *list) {
-      if (prefix.host == host) sources.insert({prefix.address.ipv4(), prefix.length});
+      if (prefix.host == host) sources.insert(prefix.prefix());
     }
   }
   return sources;
 }
 
+// Gives the device its IPv6 address, if the ToR has IPv6 and the device lacks that.
+void ActivateIpv6Address(const AddressPlan& running_addresses, HostLocation host,
+                         const TapRecord& record) {
+  const IpAddress address = running_addresses.GetIpv6HostAddress(host);
+  if (!running_addresses.has_ipv6() || HasActiveAddress(record.device_name, address)) return;
+  // The address and the routes are static, and no other station is on the link.
+  for (const auto& [name, value] : {std::pair("accept_ra", "0"), std::pair("accept_dad", "0"),
+                                    std::pair("disable_ipv6", "0")}) {
+    WriteTextFile(fmt::format("/proc/sys/net/ipv6/conf/{}/{}", record.device_name, name), value);
+  }
+  RunIprouteCommand(
+      {"ip", "-batch", "-"},
+      fmt::format("link set dev {0} up\naddress replace {1}/{2} dev {0} nodad\n",
+                  record.device_name, FormatIpAddress(address), AddressPlan::kPortPrefixLength));
+}
+
 }  // namespace
 
-bool IsHostAddressActive(const Topology& topology, HostIndex host, const TapRecord& record) {
-  const Ipv4Address host_address =
-      topology.addresses.GetHostAddress(GetHostLocation(topology, host));
+bool HasActiveAddress(const std::string& device_name, IpAddress address) {
   ifaddrs* entries = nullptr;
   CheckSystemCall(getifaddrs(&entries), "getifaddrs");
   bool is_active = false;
   for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
-    const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
-    is_active |= entry->ifa_name == record.device_name && (entry->ifa_flags & IFF_UP) != 0 &&
-                 address != nullptr && address->sin_family == AF_INET &&
-                 ntohl(address->sin_addr.s_addr) == host_address;
+    if (entry->ifa_name != device_name || (entry->ifa_flags & IFF_UP) == 0 ||
+        entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != GetAddressFamily(address)) {
+      continue;
+    }
+    is_active |=
+        address ==
+        (address.is_ipv4()
+             ? ntohl(reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr.s_addr)
+             : LoadIpv6Address(
+                   reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr)->sin6_addr.s6_addr));
   }
   freeifaddrs(entries);
   return is_active;
 }
 
+bool IsHostAddressActive(const Topology& topology, HostIndex host, const TapRecord& record) {
+  return HasActiveAddress(record.device_name,
+                          topology.addresses.GetHostAddress(GetHostLocation(topology, host)));
+}
+
 void ActivateHostAddress(const Topology& topology, HostIndex host, const TapRecord& record) {
   const AddressPlan& addresses = topology.addresses;
   const HostLocation location = GetHostLocation(topology, host);
+  const Ipv4Address address = addresses.GetHostAddress(location);
   PermanentNeighbors(addresses, location, record.device_index).AddEntries();
   // Without ECN, only a lost packet can tell CUBIC that its packets wait in the ToR. As a feature
   // of the port's routes, it leaves an attached namespace's other connections unchanged. `route
@@ -151,8 +207,8 @@ void ActivateHostAddress(const Topology& topology, HostIndex host, const TapReco
       fmt::format("link set dev lo up\nlink set dev {0} up\naddress replace {1}/{2} dev {0}\n"
                   "route append {3} dev {0} proto kernel scope link src {1} features ecn\n"
                   "route delete {3} dev {0} proto kernel\n",
-                  record.device_name, FormatIpv4Address(addresses.GetHostAddress(location)),
-                  addresses.rack_prefix_length, FormatRackSubnet(addresses, location.rack)));
+                  record.device_name, FormatIpv4Address(address), addresses.rack_prefix_length,
+                  FormatIpPrefix(GetRackSubnet(addresses, location.rack, address))));
 }
 
 bool ReconcileSourceRouting(const Topology& topology, const AddressPlan& running_addresses,
@@ -163,14 +219,16 @@ bool ReconcileSourceRouting(const Topology& topology, const AddressPlan& running
     return true;
   }
   const HostLocation location = GetHostLocation(topology, host);
-  RunIprouteCommand(
-      {"ip", "-batch", "-"},
-      fmt::format("link set dev {0} group {1} up\n"
-                  "route replace default via {2} dev {0} onlink table {3} features ecn\n",
-                  record.device_name, kPortDeviceGroup,
-                  FormatIpv4Address(topology.addresses.GetGatewayAddress(location.rack)),
-                  GetPortTable(record.device_index)));
-  std::set<SourcePrefix> sources = ListSources(topology.addresses, location);
+  ActivateIpv6Address(running_addresses, location, record);
+  std::string commands =
+      fmt::format("link set dev {} group {} up\n", record.device_name, kPortDeviceGroup);
+  for (const IpAddress address : ListHostAddresses(running_addresses, location)) {
+    commands += fmt::format("route replace default via {} dev {} onlink table {} features ecn\n",
+                            FormatGateway(running_addresses, location, address), record.device_name,
+                            GetPortTable(record.device_index));
+  }
+  RunIprouteCommand({"ip", "-batch", "-"}, commands);
+  std::set<IpPrefix> sources = ListSources(topology.addresses, location);
   const size_t lasting_count = sources.size();
   sources.merge(ListSources(running_addresses, location));
   SetSourceRules(record.device_index, sources);
@@ -181,45 +239,52 @@ bool ReconcileHostRoutes(const Topology& topology, const AddressPlan& running_ad
                          HostIndex host, const NamespacePorts& ports) {
   const TapRecord& record = ports.at(host);
   const HostLocation location = GetHostLocation(topology, host);
-  const auto format_command = [&](std::string_view verb, const std::string& network) {
-    return fmt::format("route {} {} via {} dev {} metric {} features ecn\n", verb, network,
-                       FormatIpv4Address(topology.addresses.GetGatewayAddress(location.rack)),
-                       record.device_name, kRouteMetric);
+  const auto format_command = [&](std::string_view verb, IpPrefix network) {
+    return fmt::format("route {} {} via {} dev {} metric {} features ecn\n", verb,
+                       FormatIpPrefix(network),
+                       FormatGateway(topology.addresses, location, network.address),
+                       record.device_name, GetRouteMetric(network, record.device_index));
   };
-  const std::set<std::string> networks = ListRoutedNetworks(topology, host, ports);
-  std::set<std::string> missing_networks = networks;
+  const std::set<IpPrefix> networks = ListRoutedNetworks(topology, host, ports);
+  std::set<IpPrefix> missing_networks = networks;
   std::string deletions;
   for (const InstalledRoute& route : ListInstalledRoutes()) {
     const bool is_needed = networks.contains(route.network);
-    if (route.device_name == record.device_name) {
+    if (route.device_index == record.device_index) {
       missing_networks.erase(route.network);
       if (!is_needed) deletions += format_command("delete", route.network);
     } else if (is_needed && std::ranges::none_of(ports, [&](const auto& port) {
-                 return port.second.device_name == route.device_name;
+                 return port.second.device_index == route.device_index;
                })) {
       throw OperationError(fmt::format(
           "the namespace already routes {} to device {}, which is not a port of this fabric",
-          route.network, route.device_name));
+          FormatIpPrefix(route.network),
+          FindDeviceName({.device_index = route.device_index}).value_or("")));
     }
   }
-  size_t deferred_count = 0;
-  for (const std::string& network :
+  // `suvi apply` has yet to give the ToR IPv6.
+  size_t deferred_count = std::erase_if(missing_networks, [&](IpPrefix network) {
+    return !network.address.is_ipv4() && !running_addresses.has_ipv6();
+  });
+  for (const IpPrefix network :
        ListDeferredNetworks(topology.addresses, running_addresses, ports)) {
     deferred_count += missing_networks.erase(network);
   }
+  ActivateIpv6Address(running_addresses, location, record);
   PermanentNeighbors(topology.addresses, location, record.device_index).AddEntries();
   std::string commands;
   // Additions come first, so that no address is without a route while its prefix changes length.
   // Of several ports' routes for one network, Linux uses the first.
-  for (const std::string& network : missing_networks) commands += format_command("append", network);
+  for (const IpPrefix network : missing_networks) commands += format_command("append", network);
   commands += deletions;
   if (!commands.empty()) RunIprouteCommand({"ip", "-batch", "-"}, commands);
   return deferred_count == 0;
 }
 
-bool HasHostRoute(const std::string& device_name, const std::string& network) {
+bool HasHostRoute(const std::string& device_name, IpPrefix network) {
+  const auto device_index = static_cast<int>(if_nametoindex(device_name.c_str()));
   return std::ranges::any_of(ListInstalledRoutes(), [&](const InstalledRoute& route) {
-    return route.network == network && route.device_name == device_name;
+    return route.network == network && route.device_index == device_index;
   });
 }
 

@@ -11,7 +11,9 @@ namespace suvi {
 // The hosts whose devices are in one namespace. Each record has its device's current name.
 using NamespacePorts = std::map<HostIndex, TapRecord>;
 
-// False if the host has removed the device or its address, or has set it down.
+// False if the host has removed the device or the address, or has set the device down.
+bool HasActiveAddress(const std::string& device_name, IpAddress address);
+// These two are for its IPv4 address. The next two functions add the IPv6 address.
 bool IsHostAddressActive(const Topology& topology, HostIndex host, const TapRecord& record);
 void ActivateHostAddress(const Topology& topology, HostIndex host, const TapRecord& record);
 
@@ -30,6 +32,6 @@ bool ReconcileSourceRouting(const Topology& topology, const AddressPlan& running
 bool ReconcileHostRoutes(const Topology& topology, const AddressPlan& running_addresses,
                          HostIndex host, const NamespacePorts& ports);
 // Whether the device has a route of ReconcileHostRoutes for `network`.
-bool HasHostRoute(const std::string& device_name, const std::string& network);
+bool HasHostRoute(const std::string& device_name, IpPrefix network);
 
 }  // namespace suvi

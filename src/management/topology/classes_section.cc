@@ -113,6 +113,13 @@ void AddHosts(std::string_view text, const Topology& topology, const NameIndex& 
   }
 }
 
+// Only the family with more addresses counts, so that network6 takes no file past the limit.
+size_t CountRanges(const ClassRule& rule) {
+  const size_t ipv4_count = std::ranges::count_if(
+      rule.addresses, [](const AddressRange& range) { return range.first.is_ipv4(); });
+  return std::max(ipv4_count, rule.addresses.size() - ipv4_count) + rule.ports.size();
+}
+
 // `range_count` is that of the earlier rules, and includes this one's on return.
 ClassRule ReadRule(const YamlValue& item, const Topology& topology, TrafficClass traffic_class,
                    size_t& range_count) {
@@ -123,8 +130,7 @@ ClassRule ReadRule(const YamlValue& item, const Topology& topology, TrafficClass
   const auto check_range_count = [&] {
     MergeRanges(rule.addresses);
     MergeRanges(rule.ports);
-    if (range_count + rule.addresses.size() + rule.ports.size() <= ClassPlan::kMaxRangeCount)
-      return;
+    if (range_count + CountRanges(rule) <= ClassPlan::kMaxRangeCount) return;
     item.Fail(fmt::format("the rules may have at most {} ranges of addresses and ports in all",
                           ClassPlan::kMaxRangeCount));
   };
@@ -151,7 +157,7 @@ ClassRule ReadRule(const YamlValue& item, const Topology& topology, TrafficClass
     map.Get("ports").Fail(fmt::format("protocol {} has no ports", map.Get("protocol").GetText()));
   }
   check_range_count();
-  range_count += rule.addresses.size() + rule.ports.size();
+  range_count += CountRanges(rule);
   return rule;
 }
 

@@ -35,16 +35,17 @@ LinkReference NameIndex::GetLink(std::string_view name) const {
 HostIndex NameIndex::GetHost(std::string_view name) const {
   const AddressPlan& addresses = topology_.addresses;
   const std::string lower_name = ToLower(Trim(name));
-  if (!lower_name.empty() && lower_name[0] >= 'a' && lower_name[0] <= 'z') {
+  const bool is_ipv6 = name.find(':') != std::string_view::npos;
+  if (!is_ipv6 && !lower_name.empty() && lower_name[0] >= 'a' && lower_name[0] <= 'z') {
     for (HostIndex host = 0; host < addresses.host_count(); ++host) {
       if (GetHostName(topology_, host) == lower_name) return host;
     }
     throw InputError(fmt::format("expected a host's index, address or name, got {}", Quote(name)));
   }
-  if (name.find('.') == std::string_view::npos) {
+  if (!is_ipv6 && name.find('.') == std::string_view::npos) {
     return addresses.GetHostIndex(GetHostLocation(topology_, ParseInteger(name, 0, UINT32_MAX)));
   }
-  const std::optional<HostLocation> host = addresses.FindHost(ParseIpv4Address(name));
+  const std::optional<HostLocation> host = addresses.FindHost(ParseIpAddress(name));
   if (!host) throw InputError(fmt::format("no host has the address {}", Quote(name)));
   return addresses.GetHostIndex(*host);
 }

@@ -194,6 +194,8 @@ SwitchConfig BuildSwitchConfig(const Topology& topology, const SwitchLabels& lab
   if (!config.is_tor()) {
     config.addresses.prefixes = config.addresses.sources = {};
     config.addresses.host_indexes = {};
+    config.addresses.network6 = {};
+    config.addresses.rack_prefix_length6 = AddressPlan().rack_prefix_length6;
   }
   config.settings = topology.settings;
   config.classes = topology.classes;

@@ -74,6 +74,18 @@ Ipv4Network ParseIpv4Network(std::string_view text) {
   return network;
 }
 
+IpPrefix ParseNetwork6(std::string_view text) {
+  const IpPrefix network = ParseIpPrefix(text);
+  if (network.address.is_ipv4() || network.length < kMinNetwork6Length ||
+      !IsRoutable(network.address) ||
+      !IsRoutable(network.address.GetLastOfPrefix(network.length))) {
+    throw InputError(
+        fmt::format("expected an IPv6 network that hosts can route to, such as fd00:5::/48, got {}",
+                    Quote(text)));
+  }
+  return network;
+}
+
 std::string FormatIpv4Network(Ipv4Network network) {
   return fmt::format("{}/{}", FormatIpv4Address(network.address), network.prefix_length);
 }
@@ -138,13 +150,6 @@ void AssignHostAddresses(Topology& topology, Ipv4Network network) {
 
 void AssignIpv6Addresses(Topology& topology, IpPrefix network6) {
   AddressPlan& plan = topology.addresses;
-  const std::string name = FormatIpPrefix(network6);
-  if (network6.address.is_ipv4()) throw InputError("expected an IPv6 network, got " + name);
-  if (network6.length < kMinNetwork6Length || !IsRoutable(network6.address) ||
-      !IsRoutable(network6.address.GetLastOfPrefix(network6.length))) {
-    throw InputError(fmt::format(
-        "{} is not a network that hosts can route to; choose one such as fd00:5::/48", name));
-  }
   const size_t largest_rack_size = GetLargestRackSize(topology);
   const int rack_bit_count = std::bit_width(plan.rack_count() - 1);
   const int port_bit_count = std::bit_width(largest_rack_size - 1);
@@ -153,7 +158,7 @@ void AssignIpv6Addresses(Topology& topology, IpPrefix network6) {
     throw InputError(
         fmt::format("{} is too small for {} racks of {} hosts, since each host has a /64; choose a "
                     "/{} or larger",
-                    name, plan.rack_count(), largest_rack_size, max_length));
+                    FormatIpPrefix(network6), plan.rack_count(), largest_rack_size, max_length));
   }
   plan.network6 = network6;
   plan.rack_prefix_length6 =

@@ -80,8 +80,9 @@ inline constexpr uint16_t kDefaultBasePort = 11000;
 inline constexpr MachineAddress kLoopbackAddress = 0x7f000001;
 inline constexpr Duration kDefaultLinkDelay = std::chrono::microseconds(100);
 
-// Accepts only a network that can hold the hosts' addresses.
+// These accept only a network that can hold the hosts' addresses.
 Ipv4Network ParseIpv4Network(std::string_view text);
+IpPrefix ParseNetwork6(std::string_view text);
 std::string FormatIpv4Network(Ipv4Network network);
 // Returns the smallest network that holds every rack's subnet.
 Ipv4Network GetFabricNetwork(const AddressPlan& addresses);

@@ -59,11 +59,16 @@ std::string FindTapDevice(const Topology& topology, HostIndex host) {
 void RequireSameHosts(const Topology& running, const Topology& file) {
   const size_t host_count = std::min(running.addresses.host_count(), file.addresses.host_count());
   for (HostIndex host = 0; host < host_count; ++host) {
-    const auto describe = [host](const Topology& topology) {
+    const auto describe = [&](const Topology& topology) {
       const HostLocation location = GetHostLocation(topology, host);
+      const AddressPlan& addresses = topology.addresses;
+      // A fabric can gain IPv6.
+      const bool has_ipv6 = addresses.has_ipv6() && running.addresses.has_ipv6();
       return fmt::format(
-          "{}/{} at {}", FormatIpv4Address(topology.addresses.GetHostAddress(location)),
-          topology.addresses.rack_prefix_length, topology.switches[location.rack].name);
+          "{}/{}{} at {}", FormatIpv4Address(addresses.GetHostAddress(location)),
+          addresses.rack_prefix_length,
+          has_ipv6 ? " and " + FormatIpPrefix(addresses.GetPortPrefix(location)) : "",
+          topology.switches[location.rack].name);
     };
     if (describe(running) != describe(file)) {
       RefuseRenumbering(
@@ -253,6 +258,9 @@ std::vector<std::pair<std::string, std::string>> DescribeParts(const Topology& t
                                              topology.switches[link.switches[1]].name);
     parts.emplace_back(fmt::format("link {}:{}", first, second),
                        fmt::format("{}, {}", FormatRate(link.rate), FormatDuration(link.delay)));
+  }
+  if (topology.addresses.has_ipv6()) {
+    parts.emplace_back("network6", FormatIpPrefix(topology.addresses.network6));
   }
   for (const auto& [host, name] : topology.host_names) {
     parts.emplace_back(fmt::format("name of host {}", host), name);

@@ -33,6 +33,8 @@ struct ClosFile {
   Ipv4Network network;
   // A path, "none", or empty to omit the key.
   std::string key_file;
+  // Its length is zero for none.
+  IpPrefix network6;
 };
 
 std::string FormatClosFile(const ClosFile& file);

@@ -334,18 +334,27 @@ Topology ParseTopology(std::string_view text, const std::filesystem::path& path)
   const YamlValue document = YamlValue::ParseDocument(text, path.native());
   CheckVersion(document);
   const YamlMap root(document, {"version", "generation", "clos", "defaults", "switches", "links",
-                                "hosts", "servers", "taps", "network", "machines", "base_port",
-                                "key_file", "classes", "settings"});
+                                "hosts", "servers", "taps", "network", "network6", "machines",
+                                "base_port", "key_file", "classes", "settings"});
   const std::vector<YamlMap> switch_entries = ReadSwitchEntries(root);
   Topology topology = ReadGraph(root, switch_entries);
   topology.generation = root.ParseOptional("generation", ParseInteger, 1, UINT32_MAX).value_or(0);
   ReadPlacement(topology, root, switch_entries);
+  const YamlValue* network6 = root.Find("network6");
+  if (network6 != nullptr) {
+    network6->Parse(
+        [&](std::string_view name) { AssignIpv6Addresses(topology, ParseNetwork6(name)); });
+  }
   ReadHosts(topology, root);
   ReadServers(topology, root);
   ReadClasses(topology, root);
   ReadTaps(topology, root);
   ReadKeyPath(topology, root, path);
   topology.settings = ReadSettings(root.Find("settings"));
+  if (network6 != nullptr && topology.settings.host_mtu < kMinIpv6Mtu) {
+    network6->Fail(fmt::format("IPv6 needs a host_mtu of at least {}, but it is {}", kMinIpv6Mtu,
+                               topology.settings.host_mtu));
+  }
   return topology;
 }
 

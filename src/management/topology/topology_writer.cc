@@ -93,6 +93,10 @@ std::string FormatHostsSection(const Topology& topology) {
   return text;
 }
 
+std::string FormatNetwork6Line(IpPrefix network6) {
+  return network6.length == 0 ? "" : fmt::format("network6: {}\n", FormatIpPrefix(network6));
+}
+
 }  // namespace
 
 std::string FormatClosFile(const ClosFile& file) {
@@ -118,6 +122,7 @@ std::string FormatClosFile(const ClosFile& file) {
       FormatRate(shape.host_link_rate.value_or(shape.link_rate)), FormatDuration(shape.link_delay),
       shape.rails > 1 ? fmt::format("  rails: {}\n", shape.rails) : "",
       FormatIpv4Network(file.network), file.base_port);
+  text += FormatNetwork6Line(file.network6);
   if (!file.machines.empty()) text += "machines:\n";
   for (const MachineAddress machine : file.machines) {
     const auto switches = file.switches_by_machine.find(machine);
@@ -141,6 +146,7 @@ std::string FormatTopology(const Topology& topology) {
       fmt::format("version: {}\nnetwork: {}\nkey_file: {}\n", kTopologyFormatVersion,
                   FormatIpv4Network(network),
                   FormatKeyFiles({topology.key_files.begin(), topology.key_files.end()}));
+  text += FormatNetwork6Line(topology.addresses.network6);
   if (topology.generation != 0) text += fmt::format("generation: {}\n", topology.generation);
   text += FormatSettingsSection(topology.settings) + FormatSwitchesSection(topology) +
           FormatLinksSections(topology) + FormatHostsSection(topology) +

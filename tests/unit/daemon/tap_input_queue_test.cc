@@ -221,7 +221,7 @@ TEST_F(TapInputQueueTest, SmallFlowPassesTheFragmentsOfAnother) {
 TEST_F(TapInputQueueTest, OnlyUnfragmentedPacketsComeBetweenTheFragmentsOfADatagram) {
   TapInputQueue queue(
       kLimits, [](const FlowKey&, TrafficClass) { return true; }, storage_.Get(),
-      [](const FlowKey& flow) -> size_t { return flow.destination; });
+      [](const FlowKey& flow) -> size_t { return flow.destination.ipv4(); });
   const auto push_frame = [&](const TestSegment& segment) {
     Frame frame = BuildFrame(segment);
     queue.Push({}, frame, now_);
@@ -252,7 +252,7 @@ int MeasureFragmentDistance(TapInputQueue::Limits limits, int protocol_count, in
   TestStorage storage;
   TapInputQueue queue(
       limits, [](const FlowKey&, TrafficClass) { return true; }, storage.Get(),
-      [](const FlowKey& flow) -> size_t { return flow.destination; });
+      [](const FlowKey& flow) -> size_t { return flow.destination.ipv4(); });
   // By protocol and IP identification.
   std::map<std::pair<uint8_t, uint16_t>, int> last_positions;
   int position = 0;
@@ -343,7 +343,7 @@ class BusyLink {
       {.capacity = 2'000'000, .quantum = 1066, .max_frame_size = 1514, .timeout = 500ms},
       [](const FlowKey&, TrafficClass) { return true; },
       storage_.Get(),
-      [](const FlowKey& flow) -> size_t { return flow.destination; }};
+      [](const FlowKey& flow) -> size_t { return flow.destination.ipv4(); }};
 };
 
 TEST(TapFragmentTest, DatagramsOutlastTheStartOfManyTcpFlows) {
@@ -476,7 +476,7 @@ class TapFragmentQueueTest : public testing::Test {
                               .target = 5ms,
                               .timeout = 1000ms},
         [](const FlowKey&, TrafficClass) { return true; }, storage_.Get(),
-        [](const FlowKey& flow) -> size_t { return flow.destination; });
+        [](const FlowKey& flow) -> size_t { return flow.destination.ipv4(); });
   }
 
   // The flow of a datagram is `id` / 10.

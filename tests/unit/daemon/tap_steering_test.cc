@@ -41,7 +41,7 @@ class TapSteeringTest : public testing::Test {
   }
 
   void LoadProgram(const ClassPlan& classes) {
-    program_ = LoadSteeringProgram(counter_, kHostAddress, classes);
+    program_ = LoadSteeringProgram(counter_, {kHostAddress}, classes);
   }
 
   size_t SelectQueue(Frame frame) {
@@ -60,13 +60,14 @@ class TapSteeringTest : public testing::Test {
     log_.Flush();
   }
 
-  template <typename Value>
-  std::vector<ValueRange<Value>> DrawRanges(Value first, size_t count) {
+  template <typename Value, typename Integer = Value>
+  std::vector<ValueRange<Value>> DrawRanges(Integer first, size_t count) {
     std::vector<ValueRange<Value>> ranges;
     for (; count > 0; --count) {
       first += 1 + random_.DrawBelow(6);
-      ranges.push_back({first, static_cast<Value>(first + random_.DrawBelow(3))});
-      first = ranges.back().last;
+      const auto last = static_cast<Integer>(first + random_.DrawBelow(3));
+      ranges.push_back({first, last});
+      first = last;
     }
     return ranges;
   }
@@ -85,10 +86,11 @@ TEST_F(TapSteeringTest, TcpQueueIsThatOfTheClassPlan) {
     classes.rules.resize(is_largest ? ClassPlan::kMaxRuleCount : random_.DrawBelow(4));
     const size_t range_count = ClassPlan::kMaxRangeCount / ClassPlan::kMaxRuleCount / 2;
     for (ClassRule& rule : classes.rules) {
-      rule = {static_cast<TrafficClass>(random_.DrawBelow(kTrafficClassCount)),
-              std::array<uint8_t, 3>{0, IPPROTO_TCP, IPPROTO_UDP}[random_.DrawBelow(3)],
-              DrawRanges(kHostAddress - 3, is_largest ? range_count : random_.DrawBelow(3)),
-              DrawRanges<uint16_t>(75, is_largest ? range_count : random_.DrawBelow(3))};
+      rule = {
+          static_cast<TrafficClass>(random_.DrawBelow(kTrafficClassCount)),
+          std::array<uint8_t, 3>{0, IPPROTO_TCP, IPPROTO_UDP}[random_.DrawBelow(3)],
+          DrawRanges<IpAddress>(kHostAddress - 3, is_largest ? range_count : random_.DrawBelow(3)),
+          DrawRanges<uint16_t>(uint16_t{75}, is_largest ? range_count : random_.DrawBelow(3))};
     }
     LoadProgram(classes);
     for (int count = 0; count < 200; ++count) {

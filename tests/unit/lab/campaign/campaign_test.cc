@@ -22,6 +22,13 @@ TEST_P(CampaignTest, FindsNoViolation) {
 INSTANTIATE_TEST_SUITE_P(Seeds, CampaignTest,
                          testing::Range<uint64_t>(1, 6 * kSeedsPerTest, kSeedsPerTest));
 
+TEST(Ipv6CampaignTest, FindsNoViolation) {
+  const CampaignTotals totals = RunCampaign(
+      {.seed_count = kSeedsPerTest, .variant = ScenarioVariant::kIpv6, .max_failure_count = 1});
+  EXPECT_EQ(totals.failure_count, 0);
+  EXPECT_GT(totals.received_count, totals.sent_count / 2);
+}
+
 TEST(StaleStateCampaignTest, FindsNoViolation) {
   const CampaignTotals totals = RunCampaign({.seed_count = 2 * kSeedsPerTest,
                                              .variant = ScenarioVariant::kStaleState,
