@@ -19,6 +19,7 @@ class FragmentFlowTable {
   // Call it in the order of acceptance. A second call for the same fragment changes nothing.
   uint32_t AddFragment(IpPacket fragment) {
     FlowKey key = GetFlowKey(fragment);
+    if (fragment.is_ipv6() && IsExtensionHeader(key.protocol)) return kOrphanFlowHash;
     if (!HasPorts(key.protocol)) return HashFlow(key);
     const FragmentInfo info(fragment);
     FragmentState::FlowBucket& bucket = GetBucket(info);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <netinet/ip.h>
-
 #include "base/random.h"
 #include "core/wire/ip_packet.h"
 
@@ -10,13 +8,18 @@ namespace suvi {
 // A fragment's position in its IP datagram.
 struct FragmentInfo {
   explicit FragmentInfo(IpPacket fragment)
-      : datagram_hash(
-            MixBits(MixBits(uint64_t{fragment.source()} << 32 | fragment.destination()) +
-                    (uint64_t{LoadInteger<uint16_t>(&fragment.bytes()[offsetof(iphdr, id)])} << 16 |
-                     uint64_t{fragment.protocol()} << 8 | fragment.dscp()))),
+      : datagram_hash(MixBits(MixBits(CombineAddresses(fragment)) +
+                              (uint64_t{fragment.datagram_id()} << 16 |
+                               uint64_t{fragment.protocol()} << 8 | fragment.dscp()))),
         is_first(!fragment.is_later_fragment()),
-        is_last((LoadInteger<uint16_t>(&fragment.bytes()[offsetof(iphdr, frag_off)]) & IP_MF) ==
-                0) {}
+        is_last(!fragment.has_more_fragments()) {}
+
+  static uint64_t CombineAddresses(IpPacket packet) {
+    const IpAddress source = packet.source();
+    const IpAddress destination = packet.destination();
+    if (!packet.is_ipv6()) return uint64_t{source.ipv4()} << 32 | destination.ipv4();
+    return MixBits(MixBits(MixBits(source.high) + source.low) + destination.high) + destination.low;
+  }
 
   // Of the fields that all fragments of one datagram share.
   uint64_t datagram_hash;
