@@ -63,19 +63,19 @@ class ObjectPool {
   // Returns the RAM of the slots from `index` on, which must be free, to the system.
   void ReleaseMemoryFrom(size_t index) { memory_.ReleaseFrom(index * sizeof(T)); }
 
-  // Prefetches the first `size` bytes of the live objects in the lowest slots.
-  void PrefetchLiveObjects(size_t size = sizeof(T)) const {
-    indexes_.ForEachBelow(kMaxPrefetchSize / size,
-                          [&](size_t index) { PrefetchBytes(GetSlot(index), size); });
+  // Loads the live objects in the lowest slots into the cache.
+  void LoadLiveObjects() const {
+    indexes_.ForEachBelow(kMaxLoadedSize / sizeof(T),
+                          [&](size_t index) { LoadBytes(GetSlot(index), sizeof(T)); });
   }
-  // The same for the slot of the next Create.
+  // Prefetches the first `size` bytes of the slot of the next Create.
   void PrefetchNextSlot(size_t size = sizeof(T)) const {
     PrefetchBytes(GetSlot(GetNextIndex()), size);
   }
 
  private:
   // A small part of a core's second-level cache.
-  static constexpr size_t kMaxPrefetchSize = 96 << 10;
+  static constexpr size_t kMaxLoadedSize = 32 << 10;
 
   [[nodiscard]] T* GetSlot(size_t index) const {
     return reinterpret_cast<T*>(memory_.GetAddress(index * sizeof(T)));

@@ -23,6 +23,20 @@ inline void PrefetchBytes(const void* data, size_t size) {
   if (size > 0) PrefetchLine(bytes + size - 1);
 }
 
+// For a burst: Zen 3 drops the prefetches beyond 24 outstanding lines, but no load; see
+// journal/edge-pipeline.md. The bytes must be readable, and the caller waits for them.
+inline void LoadBytes(const void* data, size_t size) {
+  const auto* bytes = static_cast<const volatile uint8_t*>(data);
+#pragma GCC unroll 4
+  for (size_t offset = 0; offset < size; offset += kCacheLineSize) static_cast<void>(bytes[offset]);
+  if (size > 0) static_cast<void>(bytes[size - 1]);
+}
+
+template <typename Range>
+void LoadElements(const Range& range) {
+  LoadBytes(range.data(), range.size() * sizeof(*range.data()));
+}
+
 template <typename T>
 void PrefetchObject(const T& object) {
   PrefetchBytes(&object, sizeof object);

@@ -34,6 +34,8 @@ class DeliveryLog {
   bool ReserveWindow(EgressChannelKey key, Incarnation owner, size_t packet_count);
 
   void PrefetchChannel(EgressChannelKey key) { PrefetchLine(&GetChannel(key)); }
+  // Call some time after PrefetchChannel.
+  void PrefetchRecord(EgressChannelKey key) { PrefetchLine(GetChannel(key).record); }
 
   // Makes the window of `owner` the current one, resolves all its sequences below `base` and those
   // that a seal covers, and returns its cumulative sequence.

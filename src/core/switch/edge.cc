@@ -1,6 +1,12 @@
 #include "core/switch/edge.h"
 
 namespace suvi {
+namespace {
+
+// A data record's header, and the addresses of its IP packet.
+constexpr size_t kArrivalHeadersSize = kCacheLineSize;
+
+}  // namespace
 
 Edge::Edge(SwitchContext& context, Forwarder& forwarder, HostLinks& host_links)
     : context_(context),
@@ -13,10 +19,53 @@ Edge::Edge(SwitchContext& context, Forwarder& forwarder, HostLinks& host_links)
   }
 }
 
-bool Edge::ReceiveRecord(RoutedRecord record, TimePoint ready_time, Packet* storage) {
+void Edge::AddArrival(Packet* packet) {
   if (undelivered_footprint_ > kMaxBatchFootprint) DeliverFrames();
-  if (record.is_data()) undelivered_footprint_ += GetCacheFootprint(record.bytes().size());
-  return HandleRecordAt(record, ready_time, storage);
+  undelivered_footprint_ += GetCacheFootprint(packet->output_size);
+  arrivals_.push_back({packet});
+}
+
+void Edge::ClassifyArrival(Arrival& arrival) const {
+  const RoutedRecord record(arrival.packet->output());
+  const bool is_ack = record.type() == RecordType::kAck;
+  const HostLocation host{record.source_rack(),
+                          is_ack ? PeekAckHostPort(record) : PeekDataHostPort(record)};
+  arrival.key = {host, record.traffic_class()};
+  if (host.port < (is_ack ? context_.config.addresses.GetHostCount(host.rack) : egress_.port_count()))
+    arrival.kind = is_ack ? Arrival::Kind::kIngress : Arrival::Kind::kEgress;
+}
+
+void Edge::HandleArrivals() {
+  using enum Arrival::Kind;
+  const auto get_egress_key = [](ChannelKey key) {
+    return EgressChannelKey{key.host.rack, key.host.port, key.traffic_class};
+  };
+  RunPipeline(
+      arrivals_,
+      [&](const Arrival& arrival) {
+        const Bytes record = arrival.packet->output();
+        PrefetchBytes(record.data(), std::min(record.size(), kArrivalHeadersSize));
+        PrefetchLine(&record.back());
+      },
+      [&](Arrival& arrival) {
+        ClassifyArrival(arrival);
+        if (arrival.kind == kIngress) ingress_.PrefetchDestination(arrival.key);
+        if (arrival.kind == kEgress) egress_.PrefetchChannel(get_egress_key(arrival.key));
+      },
+      [&](const Arrival& arrival) {
+        if (arrival.kind == kIngress) ingress_.PrefetchChannel(arrival.key);
+        if (arrival.kind == kEgress) egress_.PrefetchWindow(get_egress_key(arrival.key));
+      },
+      [&](const Arrival& arrival) {
+        if (arrival.kind == kIngress) ingress_.PrefetchSentPackets(arrival.key);
+      },
+      [&](const Arrival& arrival) {
+        Packet* packet = arrival.packet;
+        if (!HandleRecordAt(RoutedRecord(packet->output()), packet->ready_time, packet))
+          context_.counters.ignored_datagrams[IgnoreReason::kMalformed].Add();
+        context_.pool.Release(packet);
+      });
+  arrivals_.clear();
 }
 
 bool Edge::HandleRecordAt(RoutedRecord record, TimePoint ready_time, Packet* storage) {
@@ -37,26 +86,14 @@ bool Edge::HandleRecord(RoutedRecord record, Packet* storage) {
   return true;
 }
 
-void Edge::PrefetchRecordState(RoutedRecord record) {
-  if (GetRecordType(record.bytes()) == RecordType::kAck) {
-    ingress_.PrefetchChannel(
-        {{record.source_rack(), PeekAckHostPort(record)}, record.traffic_class()});
-  } else {
-    egress_.PrefetchChannel(
-        {record.source_rack(), PeekDataHostPort(record), record.traffic_class()});
-  }
-}
-
 void Edge::PrefetchBatchState() const {
   const SwitchCounters& counters = context_.counters;
-  PrefetchObject(*this);
-  PrefetchElements(host_ports_);
+  LoadElements(host_ports_);
   context_.custody->PrefetchCommitState();
-  PrefetchBytes(&counters, offsetof(SwitchCounters, hashed_packets));
-  PrefetchElements(std::span(counters.host_ports).first(host_ports_.size()));
+  LoadBytes(&counters, offsetof(SwitchCounters, hashed_packets));
+  LoadElements(std::span(counters.host_ports).first(host_ports_.size()));
   PrefetchElements(context_.config.addresses.first_hosts);
-  ingress_.PrefetchActiveChannels();
-  egress_.PrefetchActiveChannels();
+  egress_.PrefetchPorts();
 }
 
 bool Edge::PrepareRecord(Packet* packet) {
@@ -89,6 +126,7 @@ void Edge::SendControl(Packet* packet) {
 
 TimePoint Edge::DeliverFrames() {
   undelivered_footprint_ = 0;
+  HandleArrivals();
   // The frames that the driver reads next reuse these slots.
   ingress_.CommitConfirmations();
   egress_.ReleasePackets();

@@ -229,7 +229,7 @@ class AdmissionLedger {
   void Confirm(Account& account, Packet* packet) {
     Discharge(account, *packet);
     PrefetchLine(context_.custody->slots().GetRecord(packet->slot));
-    PrefetchLine(packet->ip_packet() + kFlowBucketOffset);
+    PrefetchLine(&context_.counters.bucket_confirmations[packet->counter_bucket]);
     confirmed_.PushBack(packet);
   }
   void CommitConfirmations() {

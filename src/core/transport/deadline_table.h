@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/pipeline.h"
+#include "base/prefetch.h"
 #include "base/units.h"
 
 namespace suvi {
@@ -21,24 +23,35 @@ class DeadlineTable {
     block_deadline = std::min(block_deadline, deadline);
   }
 
-  // Clears each deadline up to `now`, and passes its index to `handle`, which may set it again.
-  // Returns a lower bound of the deadlines that remain.
-  template <typename Handler>
-  TimePoint HandleDueDeadlines(TimePoint now, Handler handle) {
+  void PrefetchDeadline(size_t index) const { PrefetchLine(deadlines_.data() + index); }
+
+  // Clears each deadline up to `now`, and passes its index to the stages `prefetch` and then
+  // to `handle`, which may set it again. Returns a lower bound of the deadlines that remain.
+  template <typename Handler, typename... Prefetchers>
+  TimePoint HandleDueDeadlines(TimePoint now, Handler handle, Prefetchers... prefetch) {
+    size_t count = 0;
+    for (size_t block = 0; block < block_deadlines_.size(); ++block) {
+      if (block_deadlines_[block] > now) continue;
+      if (due_indexes_.size() < count + kBlockSize) due_indexes_.resize(count + kBlockSize);
+      // A branch would be mispredicted for most due deadlines.
+      for (size_t index = block * kBlockSize; index < (block + 1) * kBlockSize; ++index) {
+        due_indexes_[count] = index;
+        count += deadlines_[index] <= now ? 1 : 0;
+      }
+    }
+    const std::span indexes = std::span(due_indexes_).first(count);
+    RunPipeline(indexes, prefetch..., [&](size_t index) {
+      if (deadlines_[index] > now) return;
+      deadlines_[index] = kNever;
+      handle(index);
+    });
     TimePoint earliest = kNever;
     for (size_t block = 0; block < block_deadlines_.size(); ++block) {
-      if (block_deadlines_[block] <= now) {
-        TimePoint block_deadline = kNever;
-        for (size_t index = block * kBlockSize; index < (block + 1) * kBlockSize; ++index) {
-          if (deadlines_[index] <= now) {
-            deadlines_[index] = kNever;
-            handle(index);
-          }
-          block_deadline = std::min(block_deadline, deadlines_[index]);
-        }
-        block_deadlines_[block] = block_deadline;
+      TimePoint& deadline = block_deadlines_[block];
+      if (deadline <= now) {
+        deadline = std::ranges::min(std::span(deadlines_).subspan(block * kBlockSize, kBlockSize));
       }
-      earliest = std::min(earliest, block_deadlines_[block]);
+      earliest = std::min(earliest, deadline);
     }
     return earliest;
   }
@@ -48,6 +61,8 @@ class DeadlineTable {
 
   std::vector<TimePoint> deadlines_;
   std::vector<TimePoint> block_deadlines_;
+  // Scratch space of HandleDueDeadlines.
+  std::vector<uint32_t> due_indexes_;
 };
 
 }  // namespace suvi

@@ -12,7 +12,7 @@ constexpr Duration kMaxLag = std::chrono::seconds(60);
 // Space in the delivery log is reserved for this many packets at a time.
 constexpr size_t kLogReserveCount = 64;
 // The bytes in use while a channel or a port has few packets.
-constexpr size_t kActiveChannelFootprint = 3 * kCacheLineSize;
+constexpr size_t kActiveChannelFootprint = 4 * kCacheLineSize;
 constexpr size_t kBufferFootprint = kCacheLineSize;
 
 Ack MakeAnswer(const DataHeader& header) {
@@ -40,17 +40,21 @@ Egress::Egress(SwitchContext& context, RecordRouter& router)
 }
 
 void Egress::PrefetchChannel(EgressChannelKey key) {
-  if (key.port >= ports_.size()) return;
   PrefetchObject(GetChannel(key));
   log_.PrefetchChannel(key);
 }
 
-void Egress::PrefetchActiveChannels() const {
+void Egress::PrefetchWindow(EgressChannelKey key) {
+  if (const ActiveChannel* active = GetChannel(key).active)
+    PrefetchBytes(active, kActiveChannelFootprint);
+  log_.PrefetchRecord(key);
+}
+
+void Egress::PrefetchPorts() const {
   for (const Port& port : ports_) {
     PrefetchLine(&port);
     PrefetchBytes(&port.buffers[kDefaultClass], kBufferFootprint);
   }
-  active_.PrefetchLiveObjects(kActiveChannelFootprint);
 }
 
 bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
@@ -93,7 +97,7 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
   }
   if (header.is_ack_request) {
     if (header.is_recall) SealChannel(active, header);
-    active.ack_time = context_.now;
+    ScheduleAck(active, context_.now);
   } else {
     HandleCopy(active, *data, storage);
   }
@@ -196,7 +200,7 @@ void Egress::MeasureLag(ActiveChannel& active, const DataHeader& header) {
     newest_timestamp = header.timestamp;
   }
   if (newest_timestamp == header.timestamp || header.has_waited_in_stall ||
-      context_.HasInputWaitedInStall() || header.queue_delay == UINT8_MAX) {
+      header.queue_delay == UINT8_MAX) {
     return;
   }
   const SwitchLimits& limits = context_.limits;
@@ -259,6 +263,7 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* s
     Enqueue(active, packet);
   } else {
     active.window.Hold(packet);
+    if (!std::exchange(active.is_listed, true)) holding_channels_.push_back(&active);
   }
 }
 
@@ -307,17 +312,24 @@ void Egress::DiscardHeld(EgressChannelKey key, PacketQueue packets) {
   });
 }
 
+void Egress::ReleaseReadyPackets(ActiveChannel& active) {
+  active.window.TakeReadyPackets().Drain([&](Packet* packet) {
+    context_.counters.resequenced.Add(packet->packet_count);
+    context_.counters.resequencing_wait.Record(context_.now - packet->queue_time);
+    context_.waits.ReportEgressWait(WaitKind::kResequencing, *packet, active.key.port,
+                                    context_.now);
+    packet->queue_time = context_.now;
+    Enqueue(active, packet);
+  });
+}
+
 void Egress::ReleasePackets() {
-  active_.ForEach([&](ActiveChannel& active) {
-    if (!std::exchange(active.has_new_arrivals, false)) return;
-    active.window.TakeReadyPackets().Drain([&](Packet* packet) {
-      context_.counters.resequenced.Add(packet->packet_count);
-      context_.counters.resequencing_wait.Record(context_.now - packet->queue_time);
-      context_.waits.ReportEgressWait(WaitKind::kResequencing, *packet, active.key.port,
-                                      context_.now);
-      packet->queue_time = context_.now;
-      Enqueue(active, packet);
-    });
+  thread_work_count.scanned_entries += holding_channels_.size();
+  std::erase_if(holding_channels_, [&](ActiveChannel* active) {
+    if (std::exchange(active->has_new_arrivals, false)) ReleaseReadyPackets(*active);
+    active->is_listed = active->window.has_held_packets();
+    if (!active->is_listed && active->ack_time == kNever) ScheduleIdleCheck(*active);
+    return !active->is_listed;
   });
 }
 
@@ -411,21 +423,31 @@ void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
 void Egress::RecordChange(ActiveChannel& active, size_t packet_count) {
   active.change_count += packet_count;
   const bool is_due = active.change_count >= kChangesPerAck;
-  active.ack_time =
-      std::min(active.ack_time, context_.now + (is_due ? Duration() : context_.limits.ack_delay));
+  ScheduleAck(active, context_.now + (is_due ? Duration() : context_.limits.ack_delay));
+}
+
+void Egress::ScheduleAck(ActiveChannel& active, TimePoint time) {
+  if (time >= active.ack_time) return;
+  active.ack_time = time;
+  ack_deadlines_.SetDeadline(active_.GetIndex(&active), time);
 }
 
 TimePoint Egress::SendAcks() {
-  ack_deadline_ = kNever;
-  active_.ForEach([&](ActiveChannel& active) {
+  const auto serve_channel = [&](size_t index) {
+    ActiveChannel& active = active_.GetObject(index);
     if (active.ack_time <= context_.now) SendReport(active);
-    ack_deadline_ = std::min(ack_deadline_, active.ack_time);
-    if (active.ack_time != kNever || !active.window.empty()) return;
+    if (active.ack_time != kNever) return ack_deadlines_.SetDeadline(index, active.ack_time);
+    if (!active.window.empty() || active.is_listed) return;
     active.channel->cumulative = active.window.cumulative();
     active.channel->active = nullptr;
     --GetBuffer(active.key).active_channel_count;
     active_.Destroy(&active);
-  });
+    ack_deadlines_.SetDeadline(index, kNever);
+  };
+  ack_deadline_ = ack_deadlines_.HandleDueDeadlines(
+      context_.now, serve_channel,
+      [&](size_t index) { PrefetchBytes(&active_.GetObject(index), kActiveChannelFootprint); },
+      [&](size_t index) { PrefetchObject(*active_.GetObject(index).channel); });
   return ack_deadline_;
 }
 
@@ -505,8 +527,8 @@ void Egress::EndPeriod() {
   }
   if (former_addresses_ && CountPackets() == 0) former_addresses_.reset();
   log_.Reserve(CountPackets() + spare_log_count_);
-  active_.ForEach([&](ActiveChannel& active) {
-    if (!active.window.has_held_packets()) return;
+  for (ActiveChannel* channel : holding_channels_) {
+    ActiveChannel& active = *channel;
     // What a crashed owner left behind can never become ready. Probes can be stale, but discarding
     // a copy is always safe.
     const Incarnation advertised = router_.GetIncarnation(active.key.source_rack);
@@ -515,7 +537,7 @@ void Egress::EndPeriod() {
         (has_restarted ? context_.limits.dead_interval : context_.limits.give_up_timeout)) {
       DiscardHeld(active.key, active.window.TakeHeldPackets());
     }
-  });
+  }
 }
 
 }  // namespace suvi

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/custody/delivery_log.h"
+#include "core/transport/deadline_table.h"
 #include "core/transport/fragment_gate.h"
 #include "core/transport/record_router.h"
 #include "core/transport/resequencer.h"
@@ -31,9 +32,11 @@ class Egress {
   // Takes a data record or a request for an acknowledgment. Returns false if it is malformed.
   // If the record is the output of `storage`, a reference to that packet replaces a copy.
   bool HandleRecord(RoutedRecord record, Packet* storage = nullptr);
-  // For a record that HandleRecord will take soon, and for what most batches touch.
+  // The stages before HandleRecord. The port of `key` must exist.
   void PrefetchChannel(EgressChannelKey key);
-  void PrefetchActiveChannels() const;
+  void PrefetchWindow(EgressChannelKey key);
+  // What most batches touch.
+  void PrefetchPorts() const;
   // Moves held packets whose predecessors have arrived to the host ports' queues.
   void ReleasePackets();
   // Sends the acknowledgments that are due, and returns when the next one is.
@@ -123,6 +126,8 @@ class Egress {
     Channel* channel;
     EgressChannelKey key;
     bool has_new_arrivals = false;
+    // It is in holding_channels_.
+    bool is_listed = false;
     // Since the last acknowledgment.
     bool has_overload_mark = false;
     uint32_t change_count = 0;
@@ -195,6 +200,7 @@ class Egress {
   void MeasureLag(ActiveChannel& active, const DataHeader& header);
   void HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage);
   void Enqueue(ActiveChannel& active, Packet* packet);
+  void ReleaseReadyPackets(ActiveChannel& active);
   void PushPacket(EgressChannelKey key, const Channel& channel, Packet* packet);
   // Returns null if no packet may leave the queues.
   Packet* PopScheduledPacket(HostPortIndex port);
@@ -203,6 +209,11 @@ class Egress {
   void DiscardHeld(EgressChannelKey key, PacketQueue packets);
   void RecordChange(ActiveChannel& active, size_t packet_count = 1);
   uint32_t GetGrant(EgressChannelKey key);
+  // Makes the next SendAcks deactivate the channel if it has no work.
+  void ScheduleIdleCheck(ActiveChannel& active) {
+    ack_deadlines_.SetDeadline(active_.GetIndex(&active), context_.now);
+  }
+  void ScheduleAck(ActiveChannel& active, TimePoint time);
   void SendReport(ActiveChannel& active);
   void SendAck(RackId destination, const Ack& ack);
 
@@ -219,6 +230,10 @@ class Egress {
   std::vector<Port> ports_;
   ClassTable<Channel> channels_;
   ObjectPool<ActiveChannel> active_;
+  // All that have held packets, and some that have had them since the last ReleasePackets.
+  std::vector<ActiveChannel*> holding_channels_;
+  // By index in active_: when each needs SendAcks.
+  DeadlineTable ack_deadlines_;
   TimePoint ack_deadline_ = kNever;
   // By channel, owner and sequence: the packets of replaced owners that wait for the host.
   std::set<std::tuple<const Channel*, Incarnation, uint64_t>> replaced_packets_;

@@ -33,6 +33,7 @@ void Egress::RestoreWindow(EgressChannelKey key) {
     Activate(key).window.RestoreReleased(std::get<2>(*packet));
   }
   replaced_packets_.erase(begin, end);
+  if (channel.active != nullptr) ScheduleIdleCheck(*channel.active);
 }
 
 // Promises, across restarts, never to write the channel's unresolved packets, so that their ingress

@@ -7,8 +7,6 @@
 namespace suvi {
 namespace {
 
-// The constructor of an IngressChannel leaves the arrays at its end untouched.
-constexpr size_t kNewChannelFootprint = 9 * kCacheLineSize;
 // A batch drops one packet for each such part of a probe period, and a drop takes about a fifth.
 constexpr Duration kDropInterval = std::chrono::microseconds(1);
 // Spreads the requests that follow an outage of all uplinks.
@@ -61,9 +59,10 @@ void Ingress::AcceptPacket(HostPortIndex source_port, IpPacket ip_packet, uint32
   CommitAcceptance(*context_.custody, *packet);
   if (packet->is_fragment) fragment_flows.FinishFragment(ip_packet);
   ledger_.ChargePort(*packet);
-  accepted_.PushBack(packet);
-  PrefetchChannel({destination, traffic_class});
-  router_.PrefetchRoute(destination.rack, flow_hash);
+  CacheDigest(*packet);
+  const size_t flow_index = flow_hash % accepted_flows_.size();
+  accepted_.push_back({packet, {destination, traffic_class}, !accepted_flows_[flow_index]});
+  accepted_flows_[flow_index] = true;
 }
 
 IngressChannel& Ingress::GetChannel(ChannelKey key) {
@@ -73,28 +72,45 @@ IngressChannel& Ingress::GetChannel(ChannelKey key) {
     ++paths_[key.host.rack].channel_count;
     channel = channels_.Create(
         IngressChannel::Environment{context_, router_, ledger_, sender_pool_, drop_budget_, stalls_,
-                                    own_backlog_end_time_},
+                                    own_backlog_end_time_, sent_hints_},
         key, identity, paths_[key.host.rack], ledger_.GetAccounts(channels_.GetNextIndex()),
         unsettled_classes_[GetHostIndex(key.host)]);
     TrackClassOrder(*channel);
-    channels_.PrefetchNextSlot(kNewChannelFootprint);
+    channels_.PrefetchNextSlot(IngressChannel::GetFootprint());
     PrefetchElements(ledger_.GetAccounts(channels_.GetNextIndex()));
   }
   return *channel;
 }
 
 void Ingress::EnqueueAcceptedPackets() {
-  accepted_.Drain([&](Packet* packet) {
-    IngressChannel& channel = ChooseChannel(*packet);
-    channel.Enqueue(packet);
-    if (!channel.is_scheduled || channel.HasSiblingWork()) Schedule(channel);
-  });
+  RunPipeline(
+      accepted_,
+      [&](const AcceptedPacket& accepted) {
+        PrefetchObject(*accepted.packet);
+        if (accepted.needs_prefetch) PrefetchDestination(accepted.key);
+      },
+      [&](const AcceptedPacket& accepted) {
+        if (!accepted.needs_prefetch) return;
+        PrefetchChannel(accepted.key);
+        router_.PrefetchRoute(accepted.key.host.rack, accepted.packet->flow_hash);
+        if (const IngressChannel* channel = GetDestination(accepted.key).channel)
+          PrefetchLine(&ledger_.GetAccounts(channels_.GetIndex(channel))[accepted.packet->source_port]);
+      },
+      [&](const AcceptedPacket& accepted) {
+        IngressChannel& channel = ChooseChannel(*accepted.packet);
+        channel.Enqueue(accepted.packet);
+        if (!channel.is_scheduled || channel.HasSiblingWork()) Schedule(channel);
+      });
+  accepted_.clear();
 }
 
 void Ingress::PrefetchChannel(ChannelKey key) {
-  if (key.host.port >= context_.config.addresses.GetHostCount(key.host.rack)) return;
-  PrefetchObject(GetDestination(key));
   PrefetchObject(paths_[key.host.rack]);
+  PrefetchLine(&unsettled_classes_[GetHostIndex(key.host)]);
+  if (const IngressChannel* channel = GetDestination(key).channel) {
+    PrefetchBytes(channel, IngressChannel::GetFootprint());
+    timer_deadlines_.PrefetchDeadline(channels_.GetIndex(channel));
+  }
 }
 
 void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
@@ -126,6 +142,7 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
     class_path.request_budget.RecordEcho(context_.now);
   }
   if (channel != nullptr) {
+    channel->PrefetchReportedPackets(ack);
     channel->HandleAck(ack);
     if (ack.is_sealed || identity.is_recalling) HandleRecallReport(*channel, ack);
     Schedule(*channel);
@@ -249,7 +266,7 @@ void Ingress::FinishSend(IngressChannel* channel, Rack& rack) {
 
 void Ingress::RunTimers() {
   drop_budget_ = context_.limits.probe_period / kDropInterval;
-  deadline_ = timer_deadlines_.HandleDueDeadlines(context_.now, [&](size_t index) {
+  const auto handle_timers = [&](size_t index) {
     IngressChannel& channel = channels_.GetObject(index);
     ++thread_work_count.timers;
     channel.HandleTimers();
@@ -262,7 +279,17 @@ void Ingress::RunTimers() {
     if (channel.class_order() != nullptr) ReleaseClassOrder(channel.destination());
     --paths_[channel.destination().rack].channel_count;
     channels_.Destroy(&channel);
-  });
+  };
+  deadline_ = timer_deadlines_.HandleDueDeadlines(
+      context_.now, handle_timers,
+      [&](size_t index) {
+        PrefetchBytes(&channels_.GetObject(index), IngressChannel::GetFootprint());
+      },
+      [&](size_t index) {
+        const ChannelKey key = channels_.GetObject(index).key();
+        PrefetchDestination(key);
+        PrefetchObject(paths_[key.host.rack]);
+      });
 }
 
 void Ingress::Poll() {
@@ -270,6 +297,7 @@ void Ingress::Poll() {
   ledger_.DecayServiceCounts();
   common_window_.are_ports_limited = ledger_.AreAllPortsLimitedByService();
   EnqueueAcceptedPackets();
+  accepted_flows_.reset();
   if (context_.now >= next_scan_time_) ScanCustody();
   while (context_.now >= recall_deadline_) EndRecall(*recalling_channels_.begin());
   if (context_.now >= deadline_) RunTimers();

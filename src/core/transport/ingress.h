@@ -44,9 +44,12 @@ class Ingress {
   void HandleAck(RackId source_rack, const Ack& ack);
   // Ends custody of the packets that HandleAck has found delivered. Poll also calls it.
   void CommitConfirmations() { ledger_.CommitConfirmations(); }
-  // For an acknowledgment that HandleAck will take soon, and for what most batches touch.
+  // The stages before HandleAck. The host of `key` must exist.
+  void PrefetchDestination(ChannelKey key) { PrefetchObject(GetDestination(key)); }
   void PrefetchChannel(ChannelKey key);
-  void PrefetchActiveChannels() const { channels_.PrefetchLiveObjects(6 * kCacheLineSize); }
+  void PrefetchSentPackets(ChannelKey key) {
+    if (const IngressChannel* channel = GetDestination(key).channel) channel->PrefetchOldestPacket();
+  }
   void HandleRouteChange(RackId rack);
   // Call before Poll if the route status or the incarnation of `rack` may have changed.
   void UpdatePath(RackId rack);
@@ -78,6 +81,13 @@ class Ingress {
   struct Destination {
     ChannelIdentity identity;
     IngressChannel* channel = nullptr;
+  };
+
+  struct AcceptedPacket {
+    Packet* packet;
+    ChannelKey key;
+    // No earlier packet of this batch has needed the same state.
+    bool needs_prefetch;
   };
 
   using ChannelQueue = IntrusiveQueue<IngressChannel, &IngressChannel::next_ready>;
@@ -179,8 +189,11 @@ class Ingress {
   ObjectPool<IngressChannel> channels_;
   // By index in channels_: when each needs RunTimers. An idle one is destroyed by the next call.
   DeadlineTable timer_deadlines_;
-  // Accepted packets that have yet to join their channels, whose state is being prefetched.
-  PacketQueue accepted_;
+  // Those that have yet to join their channels.
+  std::vector<AcceptedPacket> accepted_;
+  // By flow hash: the flows that this batch has accepted.
+  std::bitset<1024> accepted_flows_;
+  SentPacketHints sent_hints_ = {};
   // By scheduling class.
   PerClass<ChannelQueue> ready_;
   // No channel's deadline is earlier.

@@ -9,6 +9,9 @@ namespace {
 
 // An ECN-capable packet is marked after it has waited for this many round trips.
 constexpr int kEcnRoundTrips = 4;
+// For one report. They bound the cost of prefetching what it does not change.
+constexpr size_t kMaxPrefetchedAccountCount = 8;
+constexpr size_t kMaxPrefetchedPacketCount = 32;
 
 }  // namespace
 
@@ -20,6 +23,7 @@ IngressChannel::IngressChannel(const Environment& environment, ChannelKey key,
       ledger_(environment.ledger),
       drop_budget_(environment.drop_budget),
       own_backlog_end_time_(environment.own_backlog_end_time),
+      sent_hints_(environment.sent_hints),
       accounts_(accounts),
       identity_(identity),
       path_(path),
@@ -32,6 +36,27 @@ IngressChannel::IngressChannel(const Environment& environment, ChannelKey key,
       give_up_timer_(context_.limits, environment.stalls, context_.now),
       queue_(context_.limits.host_mtu, &environment.sender_pool) {
   window_.Restore(identity.window, context_.now);
+}
+
+void IngressChannel::PrefetchOldestPacket() const {
+  if (sent_.empty()) return;
+  PrefetchObject(*sent_.front());
+  PrefetchElements(accounts_.first(std::min(accounts_.size(), kMaxPrefetchedAccountCount)));
+  if (sent_.size() == 1) return;
+  const uint64_t base = identity_.next_sequence - sent_.size();
+  PrefetchLine(&GetHint(base + 1));
+  PrefetchLine(&GetHint(base + 1 + kCacheLineSize / sizeof(void*)));
+}
+
+void IngressChannel::PrefetchReportedPackets(const Ack& ack) const {
+  if (sent_.size() <= 1 || ack.kind != AckKind::kReport) return;
+  // Loss detection reads the first packet that the report leaves out.
+  uint64_t end = ack.cumulative + 1;
+  for (const AckRun& run : std::span(ack.runs).first(ack.run_count)) end += run.length;
+  const uint64_t base = GetBase();
+  end = std::min({end, identity_.next_sequence, base + kMaxPrefetchedPacketCount});
+  for (uint64_t sequence = base + 1; sequence < end; ++sequence)
+    PrefetchBytes(GetHint(sequence), sizeof(Packet));
 }
 
 void IngressChannel::Enqueue(Packet* packet) {
@@ -186,7 +211,7 @@ void IngressChannel::SendNewPacket() {
   Transmit(*packet);
   if (const Packet* next = queue_.PredictNextPacket()) {
     next->PrefetchHeaderAndTrailer();
-    router_.PrefetchRoute(destination_.rack, next->flow_hash);
+    if (next->queue_time != context_.now) router_.PrefetchRoute(destination_.rack, next->flow_hash);
   }
 }
 
@@ -197,6 +222,7 @@ void IngressChannel::AddSentPacket(Packet* packet, uint64_t sequence) {
   tails_[bucket] = sequence;
   has_tail_[bucket] = true;
   if (packet->is_fragment) last_fragment_ = packet->sequence;
+  if (!sent_.empty()) GetHint(sequence) = packet;
   sent_.PushBack(packet);
   sent_count_ += packet->packet_count;
   unreceived_.PushBack(packet);

@@ -36,6 +36,10 @@ struct ChannelIdentity {
   TimePoint hold_end_time = TimePoint::min();
 };
 
+// The packets that a ToR's channels have sent, by channel and sequence, so that those of one report
+// can be prefetched together rather than along their list. An entry can be outdated or overwritten.
+using SentPacketHints = std::array<const Packet*, 2048>;
+
 // The sending half of a channel, from this ToR to one host in one class, while it has work.
 //
 // It numbers each packet at its first transmission, names the packet's predecessor, and keeps it
@@ -62,6 +66,7 @@ class IngressChannel {
     const GiveUpTimer::Stalls& stalls;
     // Until then, the hosts send what waited for this ToR.
     const TimePoint& own_backlog_end_time;
+    SentPacketHints& sent_hints;
   };
 
   IngressChannel(const Environment& environment, ChannelKey key, ChannelIdentity& identity,
@@ -94,6 +99,14 @@ class IngressChannel {
   [[nodiscard]] bool IsReadyToSend() const { return GetSendTime() <= context_.now; }
   // When HandleTimers has work, or pacing makes the channel ready to send.
   [[nodiscard]] TimePoint GetDeadline() const;
+
+  // The bytes at the start of the object that a channel with a short queue uses.
+  static constexpr size_t GetFootprint() {
+    return sizeof(IngressChannel) - sizeof(tails_) - SenderQueue::kLongQueueStateSize;
+  }
+  // Call these before HandleAck: the first some time before the second.
+  void PrefetchOldestPacket() const;
+  void PrefetchReportedPackets(const Ack& ack) const;
 
   // Takes custody of a packet that is charged to its host port.
   void Enqueue(Packet* packet);
@@ -192,6 +205,11 @@ class IngressChannel {
   [[nodiscard]] TimePoint GetProbeTime() const;
   [[nodiscard]] DataHeader MakeHeader() const;
 
+  [[nodiscard]] const Packet*& GetHint(uint64_t sequence) const {
+    const size_t start = MixBits(destination_.rack << 10 | destination_.port << 2 | traffic_class_);
+    return sent_hints_[(start + sequence) % sent_hints_.size()];
+  }
+
   void PushPacket(Packet* packet) {
     ++accounts_[packet->source_port].queued_count;
     queue_.Push(packet);
@@ -236,6 +254,7 @@ class IngressChannel {
   AdmissionLedger& ledger_;
   size_t& drop_budget_;
   const TimePoint& own_backlog_end_time_;
+  SentPacketHints& sent_hints_;
   std::span<Account> accounts_;
   ChannelIdentity& identity_;
   RackPath& path_;

@@ -82,6 +82,7 @@ void Ingress::RestorePacket(const PacketRecord& record, Slot slot) {
   // As in AcceptPacket, or the flow's later packets could pass this one in the SenderQueue.
   packet->sender =
       context_.config.addresses.GetHostIndex({context_.config.id, packet->source_port});
+  CacheDigest(*packet);
   ledger_.ChargePort(*packet);
   GetChannel({packet->destination, packet->traffic_class}).RestorePacket(packet, record);
 }

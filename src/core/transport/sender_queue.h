@@ -69,6 +69,7 @@ class SenderQueue {
   static constexpr size_t kShortQueueSize = 8;
   // At the default host_mtu, this covers a flow of elephant_threshold bytes.
   static constexpr int kBurstQuanta = 24;
+  static constexpr size_t kLongQueueStateSize = 512;
 
  private:
   struct Sender {

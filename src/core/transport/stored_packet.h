@@ -8,6 +8,12 @@
 
 namespace suvi {
 
+// For a packet that enters custody, or is restored.
+inline void CacheDigest(Packet& packet) {
+  packet.counter_bucket = GetFlowBucket(packet.ip_packet());
+  packet.digest = GetPacketWeight(packet.ip_packet()) * packet.packet_count >> kDigestShift;
+}
+
 // The open transaction counts the frame as read and accepted.
 inline void CommitAcceptance(Custody& custody, const Packet& packet) {
   Transaction& transaction = custody.transaction();
@@ -107,8 +113,8 @@ inline size_t CommitConfirmations(Custody& custody, const SentQueue& packets,
   // After the commit, so that no crash makes a packet count twice.
   packet = packets.front();
   for (size_t index = 0; index < count; ++index, packet = packet->next_sent) {
-    counters.bucket_confirmations[GetFlowBucket(packet->ip_packet())].Add(
-        GetPacketWeight(packet->ip_packet()) * packet->packet_count);
+    counters.bucket_confirmations[packet->counter_bucket].Add(
+        uint64_t{packet->digest} << kDigestShift | packet->packet_count);
   }
   return count;
 }
