@@ -167,15 +167,18 @@ Slot Custody::AllocatePacketSlot(size_t ip_size) {
     size_class = size_class > full_size_class_ ? kRunSizeClass : full_size_class_;
   }
   const Slot slot = slots_.Allocate(size_class);
-  if (slots_.HasFreeSlot(size_class)) {
-    const Slot next_slot = slots_.GetNextSlot(size_class);
-    PrefetchLine(slots_.GetRecord(next_slot));
-    PrefetchBytes(slots_.GetPacket(next_slot) - kStoredPacketOffset,
-                  kSlotBufferSizes[std::min(size_class, full_size_class_)]);
-  } else if (size_class == full_size_class_) {
+  if (!slots_.HasFreeSlot(size_class) && size_class == full_size_class_)
     slots_.AddChunk(size_class);
-  }
   return slot;
+}
+
+void Custody::PrefetchNextSlot(size_t size_class, size_t ip_size) const {
+  // Zen 3 would drop the rest of a longer burst; see LoadBytes.
+  constexpr size_t kMaxSize = 22 * kCacheLineSize;
+  if (!slots_.HasFreeSlot(size_class)) return;
+  const Slot slot = slots_.GetNextSlot(size_class);
+  PrefetchLine(slots_.GetRecord(slot));
+  PrefetchBytes(slots_.GetPacket(slot), std::min(ip_size, kMaxSize));
 }
 
 void Custody::PrefetchCommitState() const {

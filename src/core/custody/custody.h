@@ -39,6 +39,8 @@ class Custody {
   bool ReserveRunSlot();
   // Is a part of the open transaction.
   Slot AllocatePacketSlot(size_t ip_size);
+  // For a packet of about `ip_size` bytes.
+  void PrefetchNextSlot(size_t size_class, size_t ip_size) const;
   // As for SlotPool. It also restores HasPacketSlot after a failure to grow.
   void ReleaseUnusedMemory();
 

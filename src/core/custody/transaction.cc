@@ -4,11 +4,19 @@
 #include <xxhash.h>
 
 namespace suvi {
+namespace {
+
+// A seed would double the instructions, so the offset is mixed into the first word.
+uint64_t HashWords(RawRecord words, size_t offset) {
+  if ((words[0] | words[1] | words[2] | words[3]) == 0) return 0;
+  words[0] += offset * XXH_PRIME64_1;
+  return XXH3_64bits(&words, sizeof words);
+}
+
+}  // namespace
 
 uint64_t HashRecord(const uint8_t* memory, size_t offset) {
-  const auto words = LoadRecord<RawRecord>(memory + offset);
-  if ((words[0] | words[1] | words[2] | words[3]) == 0) return 0;
-  return XXH3_64bits_withSeed(&words, sizeof words, offset);
+  return HashWords(LoadRecord<RawRecord>(memory + offset), offset);
 }
 
 void OpenChunk(CustodyMemory& memory, size_t offset) {
@@ -65,10 +73,10 @@ void Transaction::SaveBytes(const uint8_t* address) {
 }
 
 [[gnu::flatten]] void Transaction::WriteRecord(uint8_t* address, const void* record) {
+  const auto words = LoadRecord<RawRecord>(record);
+  digest_ += HashWords(words, address - base_) - HashRecord(base_, address - base_);
   SaveBytes(address);
-  digest_ -= HashRecord(base_, address - base_);
-  std::memcpy(address, record, sizeof(RawRecord));
-  digest_ += HashRecord(base_, address - base_);
+  std::memcpy(address, &words, sizeof words);
 }
 
 void Transaction::CommitChanges() {

@@ -5,6 +5,8 @@ namespace {
 
 // A data record's header, and the addresses of its IP packet.
 constexpr size_t kArrivalHeadersSize = kCacheLineSize;
+// About 200 acknowledgments.
+constexpr size_t kAckBytesSize = 8 << 10;
 
 }  // namespace
 
@@ -13,26 +15,42 @@ Edge::Edge(SwitchContext& context, Forwarder& forwarder, HostLinks& host_links)
       forwarder_(forwarder),
       host_links_(host_links),
       ingress_(context, *this),
-      egress_(context, *this) {
+      egress_(context, *this),
+      ack_bytes_(kAckBytesSize) {
   for (size_t port = 0; port < context.config.host_ports.size(); ++port) {
     host_ports_.emplace_back(context, port, host_links, ingress_, egress_, echo_);
   }
 }
 
-void Edge::AddArrival(Packet* packet) {
-  if (undelivered_footprint_ > kMaxBatchFootprint) DeliverFrames();
-  undelivered_footprint_ += GetCacheFootprint(packet->output_size);
-  arrivals_.push_back({packet});
-}
-
-void Edge::ClassifyArrival(Arrival& arrival) const {
-  const RoutedRecord record(arrival.packet->output());
+void Edge::AddArrival(RoutedRecord record, TimePoint ready_time, Packet* storage) {
+  const Bytes bytes = record.bytes();
   const bool is_ack = record.type() == RecordType::kAck;
-  const HostLocation host{record.source_rack(),
-                          is_ack ? PeekAckHostPort(record) : PeekDataHostPort(record)};
-  arrival.key = {host, record.traffic_class()};
-  if (host.port < (is_ack ? context_.config.addresses.GetHostCount(host.rack) : egress_.port_count()))
-    arrival.kind = is_ack ? Arrival::Kind::kIngress : Arrival::Kind::kEgress;
+  const ChannelKey key{
+      {record.source_rack(), is_ack ? PeekAckHostPort(record) : PeekDataHostPort(record)},
+      record.traffic_class()};
+  if (undelivered_footprint_ > kMaxBatchFootprint) DeliverFrames();
+  if (storage == nullptr && is_ack && bytes.size() <= kMaxAckSize) {
+    if (ack_byte_count_ + bytes.size() > ack_bytes_.size()) HandleArrivals();
+    uint8_t* copy = &ack_bytes_[std::exchange(ack_byte_count_, ack_byte_count_ + bytes.size())];
+    std::memcpy(copy, bytes.data(), bytes.size());
+    record = record.MoveTo(copy);
+  } else {
+    undelivered_footprint_ += GetCacheFootprint(bytes.size());
+    if (storage == nullptr) {
+      storage = context_.pool.RetainOrCopyRecord(bytes);
+      storage->ready_time = ready_time;
+      if (context_.HasInputWaitedInStall() && !is_ack) storage->output()[0] |= kStallFlag;
+      record = record.MoveTo(storage->buffer);
+    }
+  }
+  const size_t port_count =
+      is_ack ? context_.config.addresses.GetHostCount(key.host.rack) : egress_.port_count();
+  using enum Arrival::Kind;
+  arrivals_.push_back({record, ready_time, storage,
+                       key.host.port >= port_count ? kOther
+                       : is_ack                    ? kIngress
+                                                   : kEgress,
+                       key});
 }
 
 void Edge::HandleArrivals() {
@@ -43,29 +61,28 @@ void Edge::HandleArrivals() {
   RunPipeline(
       arrivals_,
       [&](const Arrival& arrival) {
-        const Bytes record = arrival.packet->output();
-        PrefetchBytes(record.data(), std::min(record.size(), kArrivalHeadersSize));
-        PrefetchLine(&record.back());
-      },
-      [&](Arrival& arrival) {
-        ClassifyArrival(arrival);
         if (arrival.kind == kIngress) ingress_.PrefetchDestination(arrival.key);
         if (arrival.kind == kEgress) egress_.PrefetchChannel(get_egress_key(arrival.key));
       },
       [&](const Arrival& arrival) {
         if (arrival.kind == kIngress) ingress_.PrefetchChannel(arrival.key);
-        if (arrival.kind == kEgress) egress_.PrefetchWindow(get_egress_key(arrival.key));
+        if (arrival.kind != kEgress) return;
+        egress_.PrefetchWindow(get_egress_key(arrival.key));
+        PrefetchObject(*arrival.storage);
+        PrefetchBytes(arrival.record.bytes().data(), kArrivalHeadersSize);
+        PrefetchLine(&arrival.record.bytes().back());
       },
       [&](const Arrival& arrival) {
         if (arrival.kind == kIngress) ingress_.PrefetchSentPackets(arrival.key);
       },
       [&](const Arrival& arrival) {
-        Packet* packet = arrival.packet;
-        if (!HandleRecordAt(RoutedRecord(packet->output()), packet->ready_time, packet))
+        if (!HandleRecordAt(arrival.record, arrival.ready_time, arrival.storage))
           context_.counters.ignored_datagrams[IgnoreReason::kMalformed].Add();
-        context_.pool.Release(packet);
+        if (arrival.storage != nullptr) context_.pool.Release(arrival.storage);
       });
   arrivals_.clear();
+  ack_byte_count_ = 0;
+  ingress_.DestroyIdleChannels();
 }
 
 bool Edge::HandleRecordAt(RoutedRecord record, TimePoint ready_time, Packet* storage) {
@@ -126,6 +143,8 @@ void Edge::SendControl(Packet* packet) {
 
 TimePoint Edge::DeliverFrames() {
   undelivered_footprint_ = 0;
+  if (context_.is_cache_cold && std::exchange(load_time_, context_.now) != context_.now)
+    egress_.LoadWaitingPackets();
   HandleArrivals();
   // The frames that the driver reads next reuse these slots.
   ingress_.CommitConfirmations();

@@ -117,12 +117,7 @@ void HostPort::DiscardAbandonedFrames() {
 }
 
 ClassSet HostPort::GetAcceptedClasses() const {
-  if (!CanAcceptAnyClass()) return 0;
-  ClassSet classes = 0;
-  for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
-    if (ingress_.ledger().HasCapacity(index_, index)) classes |= GetClassBit(index);
-  }
-  return classes;
+  return CanAcceptAnyClass() ? ingress_.ledger().GetClassesWithCapacity(index_) : 0;
 }
 
 size_t HostPort::GetMaxRunPacketCount(IpAddress destination, TrafficClass traffic_class) {

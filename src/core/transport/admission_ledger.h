@@ -101,6 +101,16 @@ class AdmissionLedger {
             buffer.recovery_time * kTrafficClassCount < reserved_recovery_time_);
   }
 
+  [[nodiscard]] ClassSet GetClassesWithCapacity(HostPortIndex index) const {
+    // An empty buffer is below all limits.
+    ClassSet classes = kAllClasses;
+    for (ClassSet rest = ports_[index].used_classes; rest != 0; rest &= rest - 1) {
+      const TrafficClass traffic_class = std::countr_zero(rest);
+      if (!HasCapacity(index, traffic_class)) classes &= ~GetClassBit(traffic_class);
+    }
+    return classes;
+  }
+
   // For a port that can keep one destination's frames back. By a dynamic threshold, congested
   // destinations always leave room for another (Choudhury and Hahne, 1998).
   [[nodiscard]] bool HasCapacity(HostPortIndex index, TrafficClass traffic_class,
@@ -278,6 +288,8 @@ class AdmissionLedger {
     // See AllowExcessMemory.
     size_t inherited_memory_limit = 0;
     bool is_pausable = true;
+    // Those whose buffer has ever had a packet.
+    ClassSet used_classes = 0;
     PerClass<Buffer> buffers;
   };
 
@@ -294,6 +306,7 @@ class AdmissionLedger {
     Buffer& buffer = port.buffers[packet.traffic_class];
     const size_t memory_size = count * PacketPool::GetSlotSize(packet.slot);
     const Duration recovery_time = count * EstimateRecoveryTime(packet);
+    port.used_classes |= GetClassBit(packet.traffic_class);
     buffer.size += count * packet.charge;
     buffer.packet_count += count * packet.packet_count;
     buffer.memory_size += memory_size;

@@ -13,6 +13,8 @@ constexpr Duration kMaxLag = std::chrono::seconds(60);
 constexpr size_t kLogReserveCount = 64;
 // The bytes in use while a channel or a port has few packets.
 constexpr size_t kActiveChannelFootprint = 4 * kCacheLineSize;
+// A batch writes few of the packets of a port that has more.
+constexpr size_t kMaxLoadedPacketCount = 48;
 constexpr size_t kBufferFootprint = kCacheLineSize;
 
 Ack MakeAnswer(const DataHeader& header) {
@@ -48,6 +50,25 @@ void Egress::PrefetchWindow(EgressChannelKey key) {
   if (const ActiveChannel* active = GetChannel(key).active)
     PrefetchBytes(active, kActiveChannelFootprint);
   log_.PrefetchRecord(key);
+}
+
+void Egress::LoadWaitingPackets() {
+  const auto for_each_packet = [&](auto visit) {
+    context_.pool.ForEachLowPacket([&](const Packet& packet) {
+      const HostPortIndex port = packet.destination.port;
+      if (packet.owner != 0 && ports_[port].packet_count <= kMaxLoadedPacketCount)
+        visit(packet, GetKey(port, packet));
+    });
+  };
+  for_each_packet([&](const Packet& packet, EgressChannelKey key) {
+    LoadBytes(packet.ip_packet() - kEthernetHeaderSize, kEthernetHeaderSize + kMinIpv4HeaderSize);
+    PrefetchChannel(key);
+  });
+  for_each_packet([&](const Packet& /*packet*/, EgressChannelKey key) {
+    if (const ActiveChannel* active = GetChannel(key).active)
+      LoadBytes(active, kActiveChannelFootprint);
+    log_.PrefetchRecord(key);
+  });
 }
 
 void Egress::PrefetchPorts() const {
@@ -254,6 +275,7 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* s
     packet->sender = FindSender(former_addresses_ ? *former_addresses_ : context_.config.addresses,
                                 data.ip_packet);
   packet->source_rack = active.key.source_rack;
+  packet->destination.port = active.key.port;
   packet->traffic_class = active.key.traffic_class;
   packet->owner = header.ingress_incarnation;
   packet->queue_time = context_.now;
@@ -362,7 +384,6 @@ Packet* Egress::PopPacket(HostPortIndex port) {
   PacketQueue& first_packets = ports_[port].first_packets;
   while (Packet* packet =
              first_packets.empty() ? PopScheduledPacket(port) : first_packets.PopFront()) {
-    PrefetchLine(packet->buffer);
     if (!DiscardIfAbandoned(port, packet)) return packet;
   }
   return nullptr;
@@ -494,9 +515,9 @@ void Egress::SendReport(ActiveChannel& active) {
 
 void Egress::SendAck(RackId destination, const Ack& ack) {
   if (destination >= context_.config.addresses.rack_count()) return;
-  std::array<uint8_t, kMaxAckSize> record;
-  const size_t size = WriteAckRecord(destination, ack, record.data());
-  router_.SendControl(context_.pool.CopyRecord(Bytes(record).first(size)));
+  Packet* packet = context_.pool.Allocate(GetMaxAckSize(ack.run_count) + kMaxAddedSize);
+  packet->output_size = WriteAckRecord(destination, ack, packet->buffer);
+  router_.SendControl(packet);
 }
 
 void Egress::AdvanceGate(HostPortIndex port) {

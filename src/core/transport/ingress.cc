@@ -37,7 +37,9 @@ bool Ingress::HasCapacity(HostPortIndex source_port, ChannelKey key) {
 double Ingress::GetWindowSize(ChannelKey key) {
   const auto& [identity, channel] = GetDestination(key);
   if (channel != nullptr) return channel->window_size();
-  return context_.now < identity.window.expiry_time ? identity.window.size : HUGE_VAL;
+  if (!identity.has_history) return HUGE_VAL;
+  const SavedWindow& window = GetHistory(key).window;
+  return context_.now < window.expiry_time ? window.size : HUGE_VAL;
 }
 
 void Ingress::AcceptPacket(HostPortIndex source_port, IpPacket ip_packet, uint32_t flow_hash,
@@ -46,6 +48,8 @@ void Ingress::AcceptPacket(HostPortIndex source_port, IpPacket ip_packet, uint32
   const size_t size = GetTotalPacketSize(ip_packet, packet_count);
   Packet* packet = context_.pool.AttachSlot(context_.custody->AllocatePacketSlot(size), size);
   std::memcpy(packet->ip_packet(), ip_packet.bytes().data(), size);
+  // The stores above would compete with it for the core's outstanding misses.
+  context_.custody->PrefetchNextSlot(packet->slot.size_class, size);
   DecrementTtl(packet->ip_packet());
   FragmentFlowTable fragment_flows(context_.counters.fragments);
   if (ip_packet.is_fragment()) flow_hash = fragment_flows.AddFragment(ip_packet);
@@ -65,21 +69,40 @@ void Ingress::AcceptPacket(HostPortIndex source_port, IpPacket ip_packet, uint32
   accepted_flows_[flow_index] = true;
 }
 
-IngressChannel& Ingress::GetChannel(ChannelKey key) {
+IngressChannel& Ingress::CreateChannel(ChannelKey key) {
   auto& [identity, channel] = GetDestination(key);
-  if (channel == nullptr) {
-    identity.next_sequence = std::max(identity.next_sequence, first_sequence_);
-    ++paths_[key.host.rack].channel_count;
-    channel = channels_.Create(
-        IngressChannel::Environment{context_, router_, ledger_, sender_pool_, drop_budget_, stalls_,
-                                    own_backlog_end_time_, sent_hints_},
-        key, identity, paths_[key.host.rack], ledger_.GetAccounts(channels_.GetNextIndex()),
-        unsettled_classes_[GetHostIndex(key.host)]);
-    TrackClassOrder(*channel);
-    channels_.PrefetchNextSlot(IngressChannel::GetFootprint());
-    PrefetchElements(ledger_.GetAccounts(channels_.GetNextIndex()));
-  }
+  identity.next_sequence = std::max(identity.next_sequence, first_sequence_);
+  ++paths_[key.host.rack].channel_count;
+  channel = channels_.Create(
+      IngressChannel::Environment{context_, router_, ledger_, sender_pool_, drop_budget_, stalls_,
+                                  own_backlog_end_time_, sent_hints_},
+      key, identity, paths_[key.host.rack], ledger_.GetAccounts(channels_.GetNextIndex()),
+      unsettled_classes_[GetHostIndex(key.host)]);
+  if (identity.has_history) channel->RestoreHistory(GetHistory(key));
+  TrackClassOrder(*channel);
+  channels_.PrefetchNextSlot(IngressChannel::GetFootprint());
   return *channel;
+}
+
+void Ingress::DestroyChannel(IngressChannel& channel) {
+  Destination& destination = GetDestination(channel.key());
+  const ChannelHistory history = channel.SaveHistory();
+  destination.identity.has_history =
+      context_.now < std::max(history.window.expiry_time, history.hold_end_time);
+  if (destination.identity.has_history) GetHistory(channel.key()) = history;
+  destination.channel = nullptr;
+  timer_deadlines_.SetDeadline(channels_.GetIndex(&channel), kNever);
+  if (channel.class_order() != nullptr) ReleaseClassOrder(channel.destination());
+  --paths_[channel.destination().rack].channel_count;
+  channels_.Destroy(&channel);
+}
+
+void Ingress::DestroyIdleChannels() {
+  for (const ChannelKey key : idle_keys_) {
+    IngressChannel* channel = GetDestination(key).channel;
+    if (channel != nullptr && channel->IsIdle() && !channel->is_scheduled) DestroyChannel(*channel);
+  }
+  idle_keys_.clear();
 }
 
 void Ingress::EnqueueAcceptedPackets() {
@@ -90,11 +113,12 @@ void Ingress::EnqueueAcceptedPackets() {
         if (accepted.needs_prefetch) PrefetchDestination(accepted.key);
       },
       [&](const AcceptedPacket& accepted) {
+        // Reading the other hosts' frames has evicted these.
+        accepted.packet->PrefetchHeaderAndTrailer();
+        PrefetchLine(context_.custody->slots().GetRecord(accepted.packet->slot));
         if (!accepted.needs_prefetch) return;
         PrefetchChannel(accepted.key);
         router_.PrefetchRoute(accepted.key.host.rack, accepted.packet->flow_hash);
-        if (const IngressChannel* channel = GetDestination(accepted.key).channel)
-          PrefetchLine(&ledger_.GetAccounts(channels_.GetIndex(channel))[accepted.packet->source_port]);
       },
       [&](const AcceptedPacket& accepted) {
         IngressChannel& channel = ChooseChannel(*accepted.packet);
@@ -105,8 +129,7 @@ void Ingress::EnqueueAcceptedPackets() {
 }
 
 void Ingress::PrefetchChannel(ChannelKey key) {
-  PrefetchObject(paths_[key.host.rack]);
-  PrefetchLine(&unsettled_classes_[GetHostIndex(key.host)]);
+  paths_[key.host.rack].Prefetch();
   if (const IngressChannel* channel = GetDestination(key).channel) {
     PrefetchBytes(channel, IngressChannel::GetFootprint());
     timer_deadlines_.PrefetchDeadline(channels_.GetIndex(channel));
@@ -142,10 +165,11 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
     class_path.request_budget.RecordEcho(context_.now);
   }
   if (channel != nullptr) {
-    channel->PrefetchReportedPackets(ack);
+    channel->LoadReportedPackets(ack);
     channel->HandleAck(ack);
     if (ack.is_sealed || identity.is_recalling) HandleRecallReport(*channel, ack);
     Schedule(*channel);
+    if (channel->IsIdle()) idle_keys_.push_back(key);
   }
   SettleChannel(key, ack);
   if (!path.deferred_ports.empty()) ResumeDeferredRequests(source_rack);
@@ -272,13 +296,7 @@ void Ingress::RunTimers() {
     channel.HandleTimers();
     Schedule(channel);
     if (!channel.IsIdle()) return;
-    timer_deadlines_.SetDeadline(index, kNever);
-    if (channel.is_scheduled) return;
-    channel.SaveWindow();
-    GetDestination(channel.key()).channel = nullptr;
-    if (channel.class_order() != nullptr) ReleaseClassOrder(channel.destination());
-    --paths_[channel.destination().rack].channel_count;
-    channels_.Destroy(&channel);
+    channel.is_scheduled ? timer_deadlines_.SetDeadline(index, kNever) : DestroyChannel(channel);
   };
   deadline_ = timer_deadlines_.HandleDueDeadlines(
       context_.now, handle_timers,
@@ -288,7 +306,7 @@ void Ingress::RunTimers() {
       [&](size_t index) {
         const ChannelKey key = channels_.GetObject(index).key();
         PrefetchDestination(key);
-        PrefetchObject(paths_[key.host.rack]);
+        paths_[key.host.rack].Prefetch();
       });
 }
 
@@ -298,6 +316,7 @@ void Ingress::Poll() {
   common_window_.are_ports_limited = ledger_.AreAllPortsLimitedByService();
   EnqueueAcceptedPackets();
   accepted_flows_.reset();
+  idle_keys_.clear();
   if (context_.now >= next_scan_time_) ScanCustody();
   while (context_.now >= recall_deadline_) EndRecall(*recalling_channels_.begin());
   if (context_.now >= deadline_) RunTimers();

@@ -42,13 +42,16 @@ class Ingress {
   // In bytes. It is infinite for an idle channel that has met no congestion.
   [[nodiscard]] double GetWindowSize(ChannelKey key);
   void HandleAck(RackId source_rack, const Ack& ack);
+  // Optional: destroys the channels that HandleAck has left idle, while they are in the cache.
+  void DestroyIdleChannels();
   // Ends custody of the packets that HandleAck has found delivered. Poll also calls it.
   void CommitConfirmations() { ledger_.CommitConfirmations(); }
   // The stages before HandleAck. The host of `key` must exist.
-  void PrefetchDestination(ChannelKey key) { PrefetchObject(GetDestination(key)); }
+  void PrefetchDestination(ChannelKey key) { PrefetchLine(&GetDestination(key)); }
   void PrefetchChannel(ChannelKey key);
   void PrefetchSentPackets(ChannelKey key) {
-    if (const IngressChannel* channel = GetDestination(key).channel) channel->PrefetchOldestPacket();
+    if (const IngressChannel* channel = GetDestination(key).channel)
+      channel->PrefetchOldestPacket();
   }
   void HandleRouteChange(RackId rack);
   // Call before Poll if the route status or the incarnation of `rack` may have changed.
@@ -78,7 +81,7 @@ class Ingress {
   }
 
  private:
-  struct Destination {
+  struct alignas(kCacheLineSize / 2) Destination {
     ChannelIdentity identity;
     IngressChannel* channel = nullptr;
   };
@@ -92,12 +95,15 @@ class Ingress {
 
   using ChannelQueue = IntrusiveQueue<IngressChannel, &IngressChannel::next_ready>;
 
-  struct Rack : RackPath {
-    using RackPath::RackPath;
-
+  struct RackChannels {
     // Scheduled channels that wait for room in the rack's window.
     ChannelQueue waiting_channels;
     uint32_t channel_count = 0;
+  };
+  struct alignas(kCacheLineSize) Rack : RackChannels, RackPath {
+    using RackPath::RackPath;
+
+    void Prefetch() const { PrefetchBytes(this, sizeof(RackChannels) + GetFootprint()); }
   };
 
   [[nodiscard]] HostIndex GetHostIndex(HostLocation host) const {
@@ -120,8 +126,17 @@ class Ingress {
       ForEachChannelTo(HostLocation{rack, static_cast<HostPortIndex>(port)}, visit);
     }
   }
+  ChannelHistory& GetHistory(ChannelKey key) {
+    return histories_.GetElement(key.traffic_class, GetHostIndex(key.host));
+  }
   // Creates the channel if it is idle.
-  IngressChannel& GetChannel(ChannelKey key);
+  IngressChannel& GetChannel(ChannelKey key) {
+    IngressChannel* channel = GetDestination(key).channel;
+    return channel != nullptr ? *channel : CreateChannel(key);
+  }
+  IngressChannel& CreateChannel(ChannelKey key);
+  // For an idle channel that is not scheduled.
+  void DestroyChannel(IngressChannel& channel);
   void RequestAnswer(ChannelKey key);
 
   // These are in ingress_classes.cc.
@@ -165,6 +180,7 @@ class Ingress {
   RecordRouter& router_;
   AdmissionLedger ledger_;
   ClassTable<Destination> destinations_;
+  ClassTable<ChannelHistory> histories_{destinations_.size()};
   // See ingress_classes.cc. The first is by HostIndex.
   std::vector<ClassSet> unsettled_classes_;
   // The host that PollUnsettledChannels examines next.
@@ -193,6 +209,8 @@ class Ingress {
   std::vector<AcceptedPacket> accepted_;
   // By flow hash: the flows that this batch has accepted.
   std::bitset<1024> accepted_flows_;
+  // Those that an acknowledgment has left idle since the last Poll.
+  std::vector<ChannelKey> idle_keys_;
   SentPacketHints sent_hints_ = {};
   // By scheduling class.
   PerClass<ChannelQueue> ready_;

@@ -9,9 +9,8 @@ namespace {
 
 // An ECN-capable packet is marked after it has waited for this many round trips.
 constexpr int kEcnRoundTrips = 4;
-// For one report. They bound the cost of prefetching what it does not change.
-constexpr size_t kMaxPrefetchedAccountCount = 8;
-constexpr size_t kMaxPrefetchedPacketCount = 32;
+// For one report. It bounds the cost of loading packets that the report does not change.
+constexpr size_t kMaxLoadedPacketCount = 32;
 
 }  // namespace
 
@@ -34,29 +33,28 @@ IngressChannel::IngressChannel(const Environment& environment, ChannelKey key,
       window_(context_.limits, class_path_.delay, context_.config.settings.congestion_control),
       loss_timer_(context_, class_path_.delay, class_path_.reorder_window),
       give_up_timer_(context_.limits, environment.stalls, context_.now),
-      queue_(context_.limits.host_mtu, &environment.sender_pool) {
-  window_.Restore(identity.window, context_.now);
-}
+      queue_(context_.limits.host_mtu, &environment.sender_pool) {}
 
 void IngressChannel::PrefetchOldestPacket() const {
   if (sent_.empty()) return;
   PrefetchObject(*sent_.front());
-  PrefetchElements(accounts_.first(std::min(accounts_.size(), kMaxPrefetchedAccountCount)));
+  PrefetchLine(&accounts_[last_source_port_]);
   if (sent_.size() == 1) return;
   const uint64_t base = identity_.next_sequence - sent_.size();
   PrefetchLine(&GetHint(base + 1));
   PrefetchLine(&GetHint(base + 1 + kCacheLineSize / sizeof(void*)));
 }
 
-void IngressChannel::PrefetchReportedPackets(const Ack& ack) const {
+void IngressChannel::LoadReportedPackets(const Ack& ack) const {
   if (sent_.size() <= 1 || ack.kind != AckKind::kReport) return;
   // Loss detection reads the first packet that the report leaves out.
   uint64_t end = ack.cumulative + 1;
   for (const AckRun& run : std::span(ack.runs).first(ack.run_count)) end += run.length;
   const uint64_t base = GetBase();
-  end = std::min({end, identity_.next_sequence, base + kMaxPrefetchedPacketCount});
-  for (uint64_t sequence = base + 1; sequence < end; ++sequence)
-    PrefetchBytes(GetHint(sequence), sizeof(Packet));
+  end = std::min({end, identity_.next_sequence, base + kMaxLoadedPacketCount});
+  for (uint64_t sequence = base + 1; sequence < end; ++sequence) {
+    if (const Packet* packet = GetHint(sequence)) LoadBytes(packet, sizeof(Packet));
+  }
 }
 
 void IngressChannel::Enqueue(Packet* packet) {
@@ -70,6 +68,7 @@ void IngressChannel::Enqueue(Packet* packet) {
       RequestAck();
   }
   packet->queue_time = context_.now;
+  last_source_port_ = packet->source_port;
   Account& account = accounts_[packet->source_port];
   AdmissionLedger::ChargeAccount(account, *packet);
   account.is_long |= account.size > SenderQueue::kBurstQuanta * context_.limits.host_mtu;
@@ -209,17 +208,22 @@ void IngressChannel::SendNewPacket() {
       *context_.custody, *packet, identity_.target,
       context_.now - packet->queue_time > kEcnRoundTrips * class_path_.delay.GetNominalRoundTrip());
   Transmit(*packet);
-  if (const Packet* next = queue_.PredictNextPacket()) {
+  // Ingress has prefetched for the packets of this batch.
+  const Packet* next = queue_.PredictNextPacket();
+  if (next != nullptr && next->queue_time != context_.now) {
     next->PrefetchHeaderAndTrailer();
-    if (next->queue_time != context_.now) router_.PrefetchRoute(destination_.rack, next->flow_hash);
+    PrefetchLine(context_.custody->slots().GetRecord(next->slot));
+    router_.PrefetchRoute(destination_.rack, next->flow_hash);
   }
 }
 
 void IngressChannel::AddSentPacket(Packet* packet, uint64_t sequence) {
   const size_t bucket = packet->flow_hash % kFlowBucketCount;
   packet->sequence = sequence;
-  packet->predecessor = std::max(has_tail_[bucket] ? tails_[bucket] : 0, last_fragment_);
-  tails_[bucket] = sequence;
+  const uint32_t distance =
+      has_tail_[bucket] ? static_cast<uint32_t>(sequence) - tails_[bucket] : 0;
+  packet->predecessor = std::max(distance != 0 ? sequence - distance : 0, last_fragment_);
+  tails_[bucket] = static_cast<uint32_t>(sequence);
   has_tail_[bucket] = true;
   if (packet->is_fragment) last_fragment_ = packet->sequence;
   if (!sent_.empty()) GetHint(sequence) = packet;

@@ -31,6 +31,12 @@ struct ChannelIdentity {
   bool is_recalling = false;
   // It sends no new packet, because recalled ones may have to go first.
   bool awaits_recall = false;
+  // The idle channel has a ChannelHistory.
+  bool has_history = false;
+};
+
+// What an idle channel remembers of recent congestion or an outage. Most have met neither.
+struct ChannelHistory {
   SavedWindow window;
   // Until then, packets for the destination go to the hold buffer.
   TimePoint hold_end_time = TimePoint::min();
@@ -101,12 +107,10 @@ class IngressChannel {
   [[nodiscard]] TimePoint GetDeadline() const;
 
   // The bytes at the start of the object that a channel with a short queue uses.
-  static constexpr size_t GetFootprint() {
-    return sizeof(IngressChannel) - sizeof(tails_) - SenderQueue::kLongQueueStateSize;
-  }
+  static constexpr size_t GetFootprint() { return sizeof(IngressChannel) - sizeof(tails_); }
   // Call these before HandleAck: the first some time before the second.
   void PrefetchOldestPacket() const;
-  void PrefetchReportedPackets(const Ack& ack) const;
+  void LoadReportedPackets(const Ack& ack) const;
 
   // Takes custody of a packet that is charged to its host port.
   void Enqueue(Packet* packet);
@@ -132,9 +136,13 @@ class IngressChannel {
   // Call when the rack may have become reachable or unreachable.
   void HandleRouteChange();
   void HandleUntrustedRoute() { give_up_timer_.AdvanceCheck(); }
-  // Call before an idle channel is destroyed.
-  void SaveWindow() {
-    identity_.window = window_.Save(context_.now, class_path_.delay.mean_round_trip());
+  // For an idle channel that is destroyed, and for its successor.
+  [[nodiscard]] ChannelHistory SaveHistory() const {
+    return {window_.Save(context_.now, class_path_.delay.mean_round_trip()), hold_end_time_};
+  }
+  void RestoreHistory(const ChannelHistory& history) {
+    window_.Restore(history.window, context_.now);
+    hold_end_time_ = history.hold_end_time;
   }
 
   // Takes a charged packet of an earlier process: sent ones by sequence, then the others in order.
@@ -180,6 +188,8 @@ class IngressChannel {
     return !queue_.empty() || !sent_.empty() || waiting_count_ > 0;
   }
   [[nodiscard]] ClassSet GetUnsettledSiblings() const {
+    // The first test saves a cache miss.
+    if (context_.custody->header().sequences.unsettled_classes == 0) return 0;
     return unsettled_classes_ & ~GetClassBit(traffic_class_);
   }
   [[nodiscard]] bool CanUseUplink() const {
@@ -192,7 +202,7 @@ class IngressChannel {
   }
   [[nodiscard]] TimePoint GetSendTime() const;
   [[nodiscard]] bool IsDraining() const {
-    return context_.now < std::max(identity_.hold_end_time, path_.hold_end_time);
+    return context_.now < std::max(hold_end_time_, path_.hold_end_time);
   }
   [[nodiscard]] size_t GetMaxHeldSize(const Account& account) const;
   // The first is true if a packet that is accepted now must wait for an answer from the rack, and
@@ -267,6 +277,8 @@ class IngressChannel {
   HostLocation destination_;
   TrafficClass traffic_class_;
   ClassSet requested_siblings_ = 0;
+  // For prefetching its account.
+  HostPortIndex last_source_port_ = 0;
   // It has had packets to send ever since an outage.
   bool has_backlog_ = false;
   // Some lost packet lies within the grant.
@@ -282,6 +294,8 @@ class IngressChannel {
   uint32_t reported_grant_ = context_.limits.sequence_window;
   // The latest report does not say whether sequences from here on have arrived.
   uint64_t described_end_ = UINT64_MAX;
+  // See ChannelHistory.
+  TimePoint hold_end_time_ = TimePoint::min();
   // When the channel last found its rack silent.
   TimePoint silence_time_ = TimePoint::min();
   // No packet of sent_ was accepted later.
@@ -301,8 +315,9 @@ class IngressChannel {
   uint64_t last_fragment_ = 0;
   std::bitset<kFlowBucketCount> has_tail_;
   SenderQueue queue_;
-  // The latest sequence of each bucket whose bit is set. A new channel touches no other entry.
-  std::array<uint64_t, kFlowBucketCount> tails_;
+  // The low half of the latest sequence of each bucket whose bit is set. An entry that is 2^32
+  // sequences old can add a false dependency. A new channel touches no other entry.
+  std::array<uint32_t, kFlowBucketCount> tails_;
 };
 
 }  // namespace suvi

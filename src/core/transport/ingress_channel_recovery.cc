@@ -322,7 +322,7 @@ void IngressChannel::RecordOutage(RouteStatus route) {
   const Duration duration =
       std::min(context_.now - give_up_timer_.progress_time(), context_.limits.give_up_timeout);
   const bool is_rack_outage = !IsRouteUsable(route);
-  TimePoint& end_time = is_rack_outage ? path_.hold_end_time : identity_.hold_end_time;
+  TimePoint& end_time = is_rack_outage ? path_.hold_end_time : hold_end_time_;
   end_time = std::max(end_time, context_.now + kDrainTimeFactor * duration);
   if (!IsRackSilent()) return;
   path_.is_silent = true;

@@ -80,6 +80,7 @@ void Ingress::PollUnsettledChannels() {
 }
 
 void Ingress::SettleChannel(ChannelKey key, const Ack& ack) {
+  if (context_.custody->header().sequences.unsettled_classes == 0) return;
   ClassSet& unsettled_classes = unsettled_classes_[GetHostIndex(key.host)];
   if ((unsettled_classes & GetClassBit(key.traffic_class)) == 0) return;
   const auto& [identity, channel] = GetDestination(key);

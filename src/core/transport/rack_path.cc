@@ -19,7 +19,7 @@ constexpr int kRequestBackoffPeriods = 256;
 
 void RackPath::CreateClassPath(TrafficClass traffic_class) {
   other_paths_[traffic_class] = std::make_unique<ClassPath>(
-      ClassPath{PathDelay(limits_), {limits_, common_reorder_windows_[traffic_class]}});
+      ClassPath{PathDelay(limits_), {}, {limits_, common_reorder_windows_[traffic_class]}});
   if (answered_incarnation != 0)
     other_paths_[traffic_class]->delay.RecordAnswer(GetLatestDelay().GetNominalRoundTrip());
 }
@@ -52,11 +52,11 @@ bool RackPath::AcceptAliveTime(TimePoint alive_time, const SwitchContext& contex
 // A route that keeps flapping voids each answer, so the delay doubles until it outlasts the flaps.
 bool RackPath::PollRequest(TimePoint now, const SwitchLimits& limits) {
   if (!is_silent || !is_trusted() || !is_request_due) return false;
-  if (now >= request_time + kRequestBackoffPeriods * limits.probe_period) request_delay = {};
-  if (now < required_echo_time + request_delay) return false;
+  if (now >= request_time_ + kRequestBackoffPeriods * limits.probe_period) request_delay_ = {};
+  if (now < required_echo_time + request_delay_) return false;
   is_request_due = false;
-  request_time = now;
-  request_delay = 2 * request_delay + limits.probe_period;
+  request_time_ = now;
+  request_delay_ = 2 * request_delay_ + limits.probe_period;
   return true;
 }
 

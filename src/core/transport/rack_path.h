@@ -15,8 +15,8 @@ namespace suvi {
 // shares no estimate or timer with them.
 struct ClassPath {
   PathDelay delay;
-  ReorderWindow reorder_window;
   RequestBudget request_budget;
+  ReorderWindow reorder_window;
 };
 
 // What an ingress ToR has learned about the paths to one rack, and about the ToR at their end.
@@ -29,9 +29,15 @@ struct RackPath {
   RackPath(const SwitchLimits& limits, RackWindow::Common& common_window,
            PerClass<ReorderWindow::Common>& common_reorder_windows)
       : window(common_window),
+        default_path_{PathDelay(limits), {}, {limits, common_reorder_windows[kDefaultClass]}},
         limits_(limits),
-        common_reorder_windows_(common_reorder_windows),
-        default_path_{PathDelay(limits), {limits, common_reorder_windows[kDefaultClass]}} {}
+        common_reorder_windows_(common_reorder_windows) {}
+
+  // The bytes at the start of the object that traffic of the default class uses.
+  static constexpr size_t GetFootprint() {
+    return sizeof(RackPath) - sizeof(other_paths_) - sizeof(request_time_) -
+           sizeof(request_delay_) - 2 * sizeof(void*);
+  }
 
   // Creates it at the class's first use.
   ClassPath& GetClassPath(TrafficClass traffic_class) {
@@ -79,9 +85,6 @@ struct RackPath {
   TimePoint hold_end_time = TimePoint::min();
   // Only an answer to a record from this time on clears `is_silent`.
   TimePoint required_echo_time = TimePoint::min();
-  // When PollRequest last returned true, and how long after RequireAnswer it does so next.
-  TimePoint request_time = TimePoint::min();
-  Duration request_delay{};
   // Answers to earlier records are ignored.
   TimePoint min_echo_time = TimePoint::min();
   // Zero until the first answer after ForgetIncarnation.
@@ -105,12 +108,15 @@ struct RackPath {
  private:
   void CreateClassPath(TrafficClass traffic_class);
 
-  const SwitchLimits& limits_;
-  PerClass<ReorderWindow::Common>& common_reorder_windows_;
   TrafficClass latest_class_ = kDefaultClass;
   // The ToR asks every rack in this class.
   ClassPath default_path_;
   PerClass<std::unique_ptr<ClassPath>> other_paths_;
+  // When PollRequest last returned true, and how long after RequireAnswer it does so next.
+  TimePoint request_time_ = TimePoint::min();
+  Duration request_delay_{};
+  const SwitchLimits& limits_;
+  PerClass<ReorderWindow::Common>& common_reorder_windows_;
 };
 
 }  // namespace suvi

@@ -5,83 +5,97 @@
 
 namespace suvi {
 
-SenderQueue::Sender* SenderQueue::SenderPool::Create(HostIndex host, int credit) {
-  if (first_free_ == nullptr) return &senders_.emplace_front(host, credit);
-  Sender* sender = std::exchange(first_free_, first_free_->next);
+template <typename T>
+template <typename... Arguments>
+T* SenderQueue::SenderPool::FreeList<T>::Create(Arguments... arguments) {
+  if (first_free_ == nullptr) return &objects_.emplace_front(arguments...);
+  T* object = std::exchange(first_free_, first_free_->next);
   if (first_free_ != nullptr) PrefetchBytes(first_free_, 2 * kCacheLineSize);
-  return std::construct_at(sender, host, credit);
+  return std::construct_at(object, arguments...);
 }
 
-SenderQueue::Sender*& SenderQueue::FindLink(HostIndex host) {
+SenderQueue::Sender*& SenderQueue::LongQueue::FindLink(HostIndex host) {
   const size_t bucket = MixBits(host) % kSenderBucketCount;
-  if (!is_bucket_used_[bucket]) buckets_[bucket] = nullptr;
-  is_bucket_used_[bucket] = true;
-  Sender** link = &buckets_[bucket];
+  if (!is_bucket_used[bucket]) buckets[bucket] = nullptr;
+  is_bucket_used[bucket] = true;
+  Sender** link = &buckets[bucket];
   while (*link != nullptr && (*link)->host != host) link = &(*link)->next_in_bucket;
   return *link;
 }
 
-void SenderQueue::Classify(Packet* packet) {
-  Sender*& sender = FindLink(packet->sender);
-  if (sender == nullptr) {
-    sender = pool_->Create(packet->sender, kBurstQuanta * quantum_);
-    senders_.PushBack(sender);
-  }
-  if (sender->flows.empty() && sender->credit > 0) eligible_.PushBack(sender);
-  sender->flows.Push(packet);
-  ++classified_count_;
+SenderQueue::LongQueue* SenderQueue::CreateLongQueue() { return pool_->long_queues_.Create(); }
+
+void SenderQueue::ClassifyPackets() {
+  LongQueue& queue = *long_queue_;
+  queue.unclassified.Drain([&](Packet* packet) {
+    Sender*& sender = queue.FindLink(packet->sender);
+    if (sender == nullptr) {
+      sender = pool_->senders_.Create(packet->sender, kBurstQuanta * quantum_);
+      queue.senders.PushBack(sender);
+    }
+    if (sender->flows.empty() && sender->credit > 0) queue.eligible.PushBack(sender);
+    sender->flows.Push(packet);
+  });
 }
 
 Packet* SenderQueue::PopClassified() {
-  while (eligible_.empty()) RefillNextSender();
-  Sender* sender = eligible_.PopFront();
+  ClassifyPackets();
+  while (long_queue_->eligible.empty()) RefillNextSender();
+  Sender* sender = long_queue_->eligible.PopFront();
   Packet* packet = sender->flows.Pop();
   sender->credit -= packet->ip_size;
-  if (!sender->flows.empty() && sender->credit > 0) eligible_.PushBack(sender);
-  if (--classified_count_ == 0) RemoveAllSenders();
+  if (!sender->flows.empty() && sender->credit > 0) long_queue_->eligible.PushBack(sender);
+  if (size_ == 0) DestroyLongQueue();
   return packet;
 }
 
 bool SenderQueue::HasPacketQueuedBy(TimePoint time) const {
   if (!short_queue_.empty()) return short_queue_.front()->queue_time <= time;
-  for (const Sender* sender = senders_.front(); sender != nullptr; sender = sender->next) {
+  if (long_queue_ == nullptr) return false;
+  for (const Sender* sender = long_queue_->senders.front(); sender != nullptr;
+       sender = sender->next) {
     if (sender->flows.HasPacketQueuedBy(time)) return true;
   }
-  return false;
+  const Packet* packet = long_queue_->unclassified.front();
+  return packet != nullptr && packet->queue_time <= time;
 }
 
 PacketQueue SenderQueue::ExtractPacketsQueuedBy(TimePoint time, size_t max_count) {
   PacketQueue packets;
-  while (!short_queue_.empty()) {
-    if (packets.size() == max_count || short_queue_.front()->queue_time > time) return packets;
+  while (!short_queue_.empty() && packets.size() < max_count &&
+         short_queue_.front()->queue_time <= time) {
     packets.PushBack(short_queue_.PopFront());
   }
-  const size_t short_count = packets.size();
-  for (size_t count = senders_.size(); count > 0 && packets.size() < max_count; --count) {
-    senders_.front()->flows.ExtractPacketsQueuedBy(time, max_count, packets);
-    senders_.PushBack(senders_.PopFront());
+  if (short_queue_.empty() && long_queue_ != nullptr) {
+    ClassifyPackets();
+    auto& senders = long_queue_->senders;
+    for (size_t count = senders.size(); count > 0 && packets.size() < max_count; --count) {
+      senders.front()->flows.ExtractPacketsQueuedBy(time, max_count, packets);
+      senders.PushBack(senders.PopFront());
+    }
+    long_queue_->eligible.ExtractIf([](const Sender& sender) { return sender.flows.empty(); });
+    if (size_ == packets.size()) DestroyLongQueue();
   }
-  eligible_.ExtractIf([](const Sender& sender) { return sender.flows.empty(); });
-  classified_count_ -= packets.size() - short_count;
-  if (classified_count_ == 0) RemoveAllSenders();
+  size_ -= packets.size();
   return packets;
 }
 
 // No sender is eligible.
 void SenderQueue::RefillNextSender() {
-  Sender* sender = senders_.PopFront();
+  LongQueue& queue = *long_queue_;
+  Sender* sender = queue.senders.PopFront();
   sender->credit += quantum_;
   if (sender->credit >= kBurstQuanta * quantum_) {
-    FindLink(sender->host) = sender->next_in_bucket;
-    return pool_->Destroy(sender);
+    queue.FindLink(sender->host) = sender->next_in_bucket;
+    return pool_->senders_.Destroy(sender);
   }
-  if (!sender->flows.empty() && sender->credit > 0) eligible_.PushBack(sender);
-  senders_.PushBack(sender);
+  if (!sender->flows.empty() && sender->credit > 0) queue.eligible.PushBack(sender);
+  queue.senders.PushBack(sender);
 }
 
-void SenderQueue::RemoveAllSenders() {
-  senders_.Drain([&](Sender* sender) { pool_->Destroy(sender); });
-  is_bucket_used_.reset();
+void SenderQueue::DestroyLongQueue() {
+  long_queue_->senders.Drain([&](Sender* sender) { pool_->senders_.Destroy(sender); });
+  pool_->long_queues_.Destroy(std::exchange(long_queue_, nullptr));
 }
 
 HostIndex FindSender(const AddressPlan& addresses, Bytes ip_packet) {

@@ -16,17 +16,29 @@ namespace suvi {
 // A flow has one sender, so FairQueue's order within flows and around fragments holds here too.
 class SenderQueue {
   struct Sender;
+  struct LongQueue;
 
  public:
-  // Recycles the senders' state in LIFO order, which touches fewer cache lines than a pmr pool.
+  // Recycles the state of long queues in LIFO order, so that one which is drained at once leaves
+  // its cache lines to the next.
   class SenderPool {
-   public:
-    Sender* Create(HostIndex host, int credit);
-    void Destroy(Sender* sender) { sender->next = std::exchange(first_free_, sender); }
-
    private:
-    std::forward_list<Sender> senders_;
-    Sender* first_free_ = nullptr;
+    friend class SenderQueue;
+
+    template <typename T>
+    class FreeList {
+     public:
+      template <typename... Arguments>
+      T* Create(Arguments... arguments);
+      void Destroy(T* object) { object->next = std::exchange(first_free_, object); }
+
+     private:
+      std::forward_list<T> objects_;
+      T* first_free_ = nullptr;
+    };
+
+    FreeList<Sender> senders_;
+    FreeList<LongQueue> long_queues_;
   };
 
   // `quantum` is in bytes, at least the largest packet. `pool` serves the state of the senders,
@@ -34,34 +46,39 @@ class SenderQueue {
   SenderQueue(size_t quantum, SenderPool* pool)
       : quantum_(static_cast<int>(quantum)), pool_(pool) {}
 
-  [[nodiscard]] bool empty() const { return size() == 0; }
-  [[nodiscard]] size_t size() const { return short_queue_.size() + classified_count_; }
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] size_t size() const { return size_; }
 
   void Push(Packet* packet) {
-    if (classified_count_ == 0 && short_queue_.size() < kShortQueueSize) {
-      return short_queue_.PushBack(packet);
-    }
-    Classify(packet);
+    if (long_queue_ == nullptr && size_ == kShortQueueSize) long_queue_ = CreateLongQueue();
+    ++size_;
+    (long_queue_ == nullptr ? short_queue_ : long_queue_->unclassified).PushBack(packet);
   }
 
   // The queue must not be empty.
-  Packet* Pop() { return short_queue_.empty() ? PopClassified() : short_queue_.PopFront(); }
+  Packet* Pop() {
+    --size_;
+    return short_queue_.empty() ? PopClassified() : short_queue_.PopFront();
+  }
 
   // As in FairQueue. The packets that remain cost no time. Extraction takes no credit.
   [[nodiscard]] bool HasPacketQueuedBy(TimePoint time) const;
   PacketQueue ExtractPacketsQueuedBy(TimePoint time, size_t max_count);
 
-  // For prefetching: the packet that a long queue most likely returns next, or null.
+  // For prefetching: the packet that Pop most likely returns next, or null.
   [[nodiscard]] const Packet* PredictNextPacket() const {
-    if (classified_count_ == 0) return nullptr;
-    const Sender* sender = eligible_.empty() ? senders_.front() : eligible_.front();
-    return sender->flows.empty() ? nullptr : sender->flows.front();
+    if (!short_queue_.empty() || long_queue_ == nullptr) return short_queue_.front();
+    const Sender* sender = long_queue_->eligible.front();
+    if (sender == nullptr) sender = long_queue_->senders.front();
+    return sender == nullptr || sender->flows.empty() ? nullptr : sender->flows.front();
   }
 
   template <typename Visitor>
   void ForEach(Visitor visit) const {
     short_queue_.ForEach(visit);
-    senders_.ForEach([&](const Sender& sender) { sender.flows.ForEach(visit); });
+    if (long_queue_ == nullptr) return;
+    long_queue_->senders.ForEach([&](const Sender& sender) { sender.flows.ForEach(visit); });
+    long_queue_->unclassified.ForEach(visit);
   }
 
   static constexpr size_t kFlowBucketCount = 64;
@@ -69,7 +86,6 @@ class SenderQueue {
   static constexpr size_t kShortQueueSize = 8;
   // At the default host_mtu, this covers a flow of elephant_threshold bytes.
   static constexpr int kBurstQuanta = 24;
-  static constexpr size_t kLongQueueStateSize = 512;
 
  private:
   struct Sender {
@@ -85,25 +101,37 @@ class SenderQueue {
 
   static constexpr size_t kSenderBucketCount = 64;
 
-  // Returns the link that points to the host's sender, or the null link that ends its bucket.
-  Sender*& FindLink(HostIndex host);
-  void Classify(Packet* packet);
+  // The packets behind short_queue_. It exists while there are any.
+  struct LongQueue {
+    // Leaves `buckets` untouched.
+    LongQueue() {}  // NOLINT(modernize-use-equals-default)
+
+    // Returns the link that points to the host's sender, or the null link that ends its bucket.
+    Sender*& FindLink(HostIndex host);
+
+    // Newer than the senders' packets. They join those when one is needed.
+    PacketQueue unclassified;
+    // The senders that have packets and credit.
+    IntrusiveQueue<Sender, &Sender::next_eligible> eligible;
+    // The senders that have packets or less than full credit, in the order of their next refill.
+    IntrusiveQueue<Sender, &Sender::next> senders;
+    LongQueue* next = nullptr;
+    // A hash table of `senders`. Only the buckets whose bit is set are initialized.
+    std::bitset<kSenderBucketCount> is_bucket_used;
+    std::array<Sender*, kSenderBucketCount> buckets;
+  };
+
+  LongQueue* CreateLongQueue();
+  void ClassifyPackets();
   Packet* PopClassified();
   void RefillNextSender();
-  void RemoveAllSenders();
+  void DestroyLongQueue();
 
-  // Older than all classified packets.
   PacketQueue short_queue_;
-  size_t classified_count_ = 0;
-  // The senders that have packets and credit.
-  IntrusiveQueue<Sender, &Sender::next_eligible> eligible_;
-  // The senders that have packets or less than full credit, in the order of their next refill.
-  IntrusiveQueue<Sender, &Sender::next> senders_;
+  LongQueue* long_queue_ = nullptr;
+  uint32_t size_ = 0;
   int quantum_;
   SenderPool* pool_;
-  // A hash table of senders_. Only the buckets whose bit is set are initialized.
-  std::bitset<kSenderBucketCount> is_bucket_used_;
-  std::array<Sender*, kSenderBucketCount> buckets_;
 };
 
 // The host that owns the packet's source address. All other addresses count as one more host, so

@@ -76,8 +76,10 @@ struct Ack {
   std::array<AckRun, kMaxRunCount> runs;
 };
 
-inline constexpr size_t kMaxAckSize =
-    kRoutedHeaderSize + 10 + 9 + 4 * 5 + 2 + 6 + 14 + 3 * Ack::kMaxRunCount;
+constexpr size_t GetMaxAckSize(size_t run_count) {
+  return kRoutedHeaderSize + 10 + 9 + 4 * 5 + 2 + 6 + 14 + 3 * run_count;
+}
+inline constexpr size_t kMaxAckSize = GetMaxAckSize(Ack::kMaxRunCount);
 
 // Returns the record's size.
 size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record);
