@@ -122,7 +122,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "    loss_timer_.RecordSuccessfulRetry();\n    if (packet->is_retransmitted) {\n"),
     ],
     "window_outlives_its_idle_channel": [
-        Edit("core/transport/ingress.cc", "channel.SaveWindow();", ""),
+        Edit("core/transport/ingress.cc", "if (identity.has_history) channel->RestoreHistory(GetHistory(key));", ""),
     ],
     "placeholder_replaces_an_oversized_packet": [
         Edit(CHANNEL, "packet.largest_packet_size() > egress_mtu_", "false"),
@@ -182,8 +182,8 @@ MUTANTS: dict[str, list[Edit]] = {
              "  packet->sequence = identity_.next_sequence++; packet->queue_time = context_.now;"),
     ],
     "predecessor_array_is_per_channel": [
-        Edit("core/transport/ingress_channel.h", "  std::array<uint64_t, kFlowBucketCount> tails_",
-             "  static inline std::array<uint64_t, kFlowBucketCount> tails_"),
+        Edit("core/transport/ingress_channel.h", "  std::array<uint32_t, kFlowBucketCount> tails_",
+             "  static inline std::array<uint32_t, kFlowBucketCount> tails_"),
     ],
     "packet_waits_for_its_predecessor": [
         Edit(CHANNEL, "has_tail_[bucket] = true;", ""),
@@ -362,7 +362,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(EGRESS, "log_.Resolve(key, header.base - 1, header.base - 1);", ""),
     ],
     "takeover_puts_queued_packets_first": [
-        Edit(EGRESS, "has_queued_packets && port", "!has_queued_packets && port"),
+        Edit(EGRESS, "if (!has_queued_packets) return;", "if (has_queued_packets) return;"),
     ],
     "copy_never_returns_to_a_visited_switch": [
         Edit("core/switch/forwarder.cc",

@@ -74,7 +74,7 @@ TEST(FaultIsolationTest, BacklogDelaysNoUnaffectedFlowDuringOrAfterAnOutage) {
 // Each host sends and receives frames at `load` of its link rate. Returns the longest time for
 // which a flow between two other racks than tor-1-0 outlasts its offer.
 Duration MeasureUnaffectedFlowDelay(double load, std::string_view fault_rows,
-                                    Duration offer_time = 300ms) {
+                                    Duration offer_time = 300ms, uint64_t seed = 1) {
   constexpr HostIndex kHostCount = 12;
   const double payload_bps = load * kLinkBps * 1472 / 1514;
   FlowTable flows;
@@ -84,7 +84,7 @@ Duration MeasureUnaffectedFlowDelay(double load, std::string_view fault_rows,
           MakeFlow(source, (source + offset) % kHostCount, share * payload_bps, offer_time));
     }
   }
-  const SimulationResult result = TestFabric(BuildTestClos()).Simulate(flows, fault_rows);
+  const SimulationResult result = TestFabric(BuildTestClos(), {}, seed).Simulate(flows, fault_rows);
   EXPECT_TRUE(IsLossless(result));
   Duration longest{};
   for (const FlowResult& flow : result.run.flows) {
@@ -104,8 +104,12 @@ TEST(FaultIsolationTest, BacklogDelaysNoUnaffectedFlowOnNearlyFullLinks) {
 // The offer ends 80 periods after the backlog has returned to its class.
 TEST(KnownIssueTest, BacklogThatOutlastsItsLowerClassDelaysNoUnaffectedFlow) {
   const double max_seconds = ToSeconds(MeasureUnaffectedFlowDelay(0.95, "") + kMaxExtraDelay);
-  const double delay_seconds = ToSeconds(
-      MeasureUnaffectedFlowDelay(0.95, "0.02,pause,tor-1-0,\n0.1,resume,tor-1-0,", 500ms));
+  // About one seed in six stays within the limit.
+  double delay_seconds = 0;
+  for (uint64_t seed = 1; seed <= 4 && delay_seconds <= max_seconds; ++seed) {
+    delay_seconds = ToSeconds(
+        MeasureUnaffectedFlowDelay(0.95, "0.02,pause,tor-1-0,\n0.1,resume,tor-1-0,", 500ms, seed));
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay_seconds, max_seconds), "delay_seconds");
 }
 
