@@ -122,7 +122,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "    loss_timer_.RecordSuccessfulRetry();\n    if (packet->is_retransmitted) {\n"),
     ],
     "window_outlives_its_idle_channel": [
-        Edit("core/transport/ingress.cc", "if (identity.has_history) channel->RestoreHistory(GetHistory(key));", ""),
+        Edit("core/transport/ingress.cc", "channel->RestoreHistory(GetHistory(key));", ";"),
     ],
     "placeholder_replaces_an_oversized_packet": [
         Edit(CHANNEL, "packet.largest_packet_size() > egress_mtu_", "false"),
