@@ -4,7 +4,8 @@
 Each seed draws a fabric, a workload and one to three faults. For each fault, a control run leaves
 out that fault and its repair. A row that names a fault is *confirmed* if its flow or job is faster
 in that control run. A listed flow counts as *slowed* by a fault if the control run lacks half of
-its delay. The exit status is 1 if under 95% of the flows' rows are confirmed.
+its delay. With --link-groups, a link's fault hits several links of its lower switch at once, and
+counts as one. The exit status is 1 if under 95% of the flows' rows are confirmed.
 """
 
 import argparse
@@ -92,7 +93,16 @@ def draw_episode(generator: random.Random, pod_count: int, plane_count: int,
     return [fault, repair] if fault.target == tor or generator.random() < 0.5 else [fault]
 
 
-def draw_scenario(seed: int, speedup: int = 1) -> Scenario:
+def spread_episode(generator: random.Random, episode: list[Fault], plane_count: int) -> list[Fault]:
+    """Repeats a link's `episode` on two or more uplinks of its lower switch."""
+    if ":" not in episode[0].target:
+        return episode
+    uplink_count = 2 if "spine" in episode[0].target else generator.randint(2, plane_count)
+    return [fault._replace(target=f"{fault.target.rpartition('-')[0]}-{index}")
+            for index in range(uplink_count) for fault in episode]
+
+
+def draw_scenario(seed: int, speedup: int = 1, has_link_groups: bool = False) -> Scenario:
     generator = random.Random(seed)
     pod_count, plane_count = generator.choice([2, 3, 4]), generator.choice([2, 4])
     rate_mbit = generator.choice([10, 20, 50]) * speedup
@@ -116,6 +126,8 @@ def draw_scenario(seed: int, speedup: int = 1) -> Scenario:
     for _ in range(generator.choice([1, 2, 2, 3])):
         episode = draw_episode(generator, pod_count, plane_count, (rate_mbit, spine_rate_mbit),
                                speedup)
+        if has_link_groups:
+            episode = spread_episode(generator, episode, plane_count)
         episodes.setdefault(episode[0].target, episode)
     return Scenario(topology_options, workload_options, list(episodes.values()))
 
@@ -147,16 +159,20 @@ def run_scenario(options: argparse.Namespace, directory: Path, name: str,
     return Result(directory / name)
 
 
-def list_named_faults(record: dict[str, Any], faults: Sequence[str]) -> list[str]:
-    details = [part["detail"] for part in [record, *record.get("parts", [])]
-               if part.get("cause") == "fault"]
+def format_episode(episode: Sequence[Fault]) -> str:
+    return f"{episode[0].action} {episode[0].target}"
+
+
+def list_named_faults(record: dict[str, Any], episodes: Sequence[Sequence[Fault]]) -> list[str]:
+    targets = {part["detail"].split()[1] for part in [record, *record.get("parts", [])]
+               if part.get("cause") == "fault"}
     # A killed switch and its restart are one fault.
-    return [fault for fault in faults
-            if any(detail.split()[1] == fault.split()[1] for detail in details)]
+    return [format_episode(episode) for episode in episodes
+            if any(fault.target in targets for fault in episode)]
 
 
 def measure_seed(options: argparse.Namespace, seed: int) -> list[Row]:
-    scenario = draw_scenario(seed, options.speedup)
+    scenario = draw_scenario(seed, options.speedup, options.link_groups)
     directory = options.output_dir / str(seed)
     directory.mkdir(parents=True, exist_ok=True)
     for name, arguments in (
@@ -174,8 +190,7 @@ def measure_seed(options: argparse.Namespace, seed: int) -> list[Row]:
         times = [((False, flow["flow_id"]), flow["fct_s"]) for flow in control.flows]
         times += [((True, job["name"]), job["duration_s"]) for job in control.summary["jobs"]]
         for key, time_s in times:
-            control_times_s.setdefault(key, {})[f"{episode[0].action} {episode[0].target}"] = float(
-                time_s or "inf")
+            control_times_s.setdefault(key, {})[format_episode(episode)] = float(time_s or "inf")
 
     records = {(False, flow["id"]): (flow, flow["fct_s"], flow["ideal_fct_s"])
                for flow in run["longest_flows"] + run["most_delayed_flows"]}
@@ -185,8 +200,7 @@ def measure_seed(options: argparse.Namespace, seed: int) -> list[Row]:
                 part["time_s"] for part in job["parts"]
                 if part["cause"] in ("its size", "between flows")))
     return [Row(seed, name, is_job, time_s, ideal_s, record["cause"], record["detail"],
-                control_times_s[is_job, name],
-                list_named_faults(record, list(control_times_s[is_job, name])))
+                control_times_s[is_job, name], list_named_faults(record, scenario.episodes))
             for (is_job, name), (record, time_s, ideal_s) in records.items()]
 
 
@@ -218,6 +232,7 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=200, help="the number of runs with faults")
     parser.add_argument("--jobs", type=int, help="seeds at a time (default: one for each core)")
     parser.add_argument("--real", action="store_true", help="run processes, one seed at a time")
+    parser.add_argument("--link-groups", action="store_true", help="fail several links at once")
     parser.add_argument("--speedup", type=int, default=1,
                         help="multiplies the rates of 10 to 50 Mbit/s, and divides all times")
     parser.add_argument("--simulate-option", action="append", default=[],

@@ -71,6 +71,17 @@ to the pause, but named its source's link: its notice waited for 321 ms behind t
 
 What is still missed is mostly indirect: a fault in another pod moves traffic onto the flow's path, or changes an `ecmp` or `letflow` collision. What is still wrong is mostly one of two faults that take the same capacity, so that removing one gains nothing.
 
+## Several faults at once
+With all four uplinks of a ToR delayed by 20 ms, the page named a fault for 6 of the 24 listed flows that were slowed. Each fault had to explain 35% alone, and each had about a quarter. The threshold now applies to their sum, among those
+with 35% of the longest one's time. That left 7 rows: the jump of the delay had taken the links down for 120 ms, and waits without a route or for the window had no fault, because no link was cut. Such a wait now has the latest fault of a hop on
+its way that has no intact link. `--link-groups` puts each link fault on several uplinks of a switch. Seeds 1 to 120, simulated:
+
+| Version | The 24 rows | Link groups: confirmed | Found | Single links: confirmed | Found |
+|---|---|---|---|---|---|
+| Each fault alone | 6 | 98.4% | 76.0% | 98.8% | 81.6% |
+| Their sum | 17 | 97.9% | 81.2% | 98.6% | 82.6% |
+| And hops without an intact link | 24 | 98.0% | 81.7% | 98.6% | 82.6% |
+
 ## Result
 Seeds from 10,001 on, which no rule was written on; simulated, except for the last row. A row that names two faults counts twice.
 

@@ -79,18 +79,22 @@ def test_delayed_link_is_named_only_for_flows_that_it_slowed(tmp_path: Path) -> 
                             ["storage", "--load=0.7", "--duration=1s"])
     control_times = read_times(experiment.simulate("control"))
 
-    def measure_added_times(name: str, links: Sequence[str]) -> list[float]:
-        """Delays `links`, and returns `fct_s` minus the control's for flows that name a fault."""
-        run = read_run(experiment.simulate(name, [f"0,set-delay,{link},20ms" for link in links]))
-        return [flow["fct_s"] - control_times[flow["id"]]
-                for flow in list_flows(run) if list_faults(flow)]
+    def list_delayed_flows(name: str, links: Sequence[str]) -> list[dict[str, Any]]:
+        faults = [f"0,set-delay,{link},20ms" for link in links]
+        return list_flows(read_run(experiment.simulate(name, faults)))
+
+    def get_added_s(flow: dict[str, Any]) -> float:
+        return flow["fct_s"] - control_times[flow["id"]]
 
     # The fabric routes around one delayed link, but not around all uplinks of a ToR.
-    avoidable_s = measure_added_times("avoidable", ["agg-2-1:spine-1-0"])
-    unavoidable_s = measure_added_times(
-        "unavoidable", [f"tor-2-1:agg-2-{plane}" for plane in range(4)])
-    assert unavoidable_s
-    assert min(avoidable_s + unavoidable_s) > 0.005
+    avoidable = list_delayed_flows("avoidable", ["agg-2-1:spine-1-0"])
+    unavoidable = list_delayed_flows("unavoidable",
+                                     [f"tor-2-1:agg-2-{plane}" for plane in range(4)])
+    assert min(get_added_s(flow) for flow in avoidable + unavoidable if list_faults(flow)) > 0.005
+    slowed = [flow for flow in unavoidable
+              if get_added_s(flow) >= (flow["fct_s"] - flow["ideal_fct_s"]) / 2]
+    named = [flow for flow in slowed if flow["detail"].startswith("set-delay tor-2-1")]
+    assert len(named) >= 0.9 * len(slowed) > 0
 
 
 def test_pause_is_named_for_the_long_flows_of_its_rack(tmp_path: Path) -> None:

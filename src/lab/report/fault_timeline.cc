@@ -125,17 +125,35 @@ const std::vector<std::vector<WireIndex>>& FaultTimeline::GetHops(RackPair racks
   return entry->second;
 }
 
+const Incident* FaultTimeline::FindLinkFault(WireIndex wire, Duration time) const {
+  const Incident* fault = FindLinkFailure(wire, time);
+  if (fault == nullptr) {
+    fault = FindLatest(GetTarget(wire), time, {}, [](const Incident&) { return true; });
+  }
+  return fault != nullptr && fault->kind == IncidentKind::kFailure ? fault : nullptr;
+}
+
+const Incident* FaultTimeline::FindUnavoidableFault(SwitchId id, RackId rack, Duration time) {
+  if (incidents_.empty()) return nullptr;
+  for (const std::vector<WireIndex>& hop : GetHops({id, rack})) {
+    const Incident* latest = nullptr;
+    const bool is_unavoidable = std::ranges::all_of(hop, [&](WireIndex wire) {
+      const Incident* fault = FindLinkFault(wire, time);
+      if (fault != nullptr && (latest == nullptr || fault->begin > latest->begin)) latest = fault;
+      return fault != nullptr;
+    });
+    if (is_unavoidable) return latest;
+  }
+  return nullptr;
+}
+
 CapacityLoss FaultTimeline::SumLosses(std::span<const WireIndex> wires, Duration time) const {
   std::map<const Incident*, double> lost_bps;
   double total_bps = 0;
   for (const WireIndex wire : wires) {
     const double rate_bps = topology_.links[wire / 2].rate.bits_per_second();
     total_bps += rate_bps;
-    const Incident* fault = FindLinkFailure(wire, time);
-    if (fault == nullptr) {
-      fault = FindLatest(GetTarget(wire), time, {}, [](const Incident&) { return true; });
-    }
-    if (fault != nullptr && fault->kind == IncidentKind::kFailure) {
+    if (const Incident* fault = FindLinkFault(wire, time)) {
       lost_bps[fault] += fault->severity * rate_bps;
     }
   }

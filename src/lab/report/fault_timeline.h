@@ -42,6 +42,9 @@ class FaultTimeline {
   // What faults have taken from the hop at which `wire` carries traffic of `racks`: from all wires
   // at the same distance on their shortest paths. A wire beside those paths has replaced them all.
   CapacityLoss MeasureHopLoss(WireIndex wire, RackPair racks, Duration time);
+  // The latest fault of a hop on the shortest paths from `id` to `rack`, if each wire of that hop
+  // has one. Even a delay or a loss can then take the only routes down, or close the window.
+  const Incident* FindUnavoidableFault(SwitchId id, RackId rack, Duration time);
   // Returns the wires of the intact fabric's shortest paths, by the distance of their sender.
   const std::vector<std::vector<WireIndex>>& GetHops(RackPair racks);
   [[nodiscard]] CapacityLoss SumLosses(std::span<const WireIndex> wires, Duration time) const;
@@ -53,6 +56,8 @@ class FaultTimeline {
   template <typename Predicate>
   const Incident* FindLatest(Target target, Duration time, Duration margin,
                              Predicate predicate) const;
+  // The link's failure, or else its latest logged impairment.
+  [[nodiscard]] const Incident* FindLinkFault(WireIndex wire, Duration time) const;
   [[nodiscard]] Target GetTarget(WireIndex wire) const;
   // Counts the instants up to `time` at which a failure began or ended.
   [[nodiscard]] size_t GetEpoch(Duration time) const;

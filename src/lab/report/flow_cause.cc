@@ -11,9 +11,11 @@ namespace {
 
 // Up to this slowdown, the flow's own bytes explain its time.
 constexpr double kMaxSlowdownOfSize = 1.1;
-// A fault is named if it held the flow for this share of its delay. Less is within what the same
-// flow varies by between runs. See journal/wait-samples.md.
+// Faults are named if together they held the flow for this share of its delay. Less is within what
+// the same flow varies by between runs. See journal/wait-samples.md.
 constexpr double kMinFaultShare = 0.35;
+// A fault takes part only if it held the flow for this share of the longest fault's time.
+constexpr double kMinShareOfLongestFault = 0.35;
 
 constexpr const char* kNoSamplesText = "the result is from a release without wait samples";
 
@@ -22,6 +24,25 @@ std::string DescribeFault(const Incident& fault) {
                                 fault.begin % std::chrono::milliseconds(1) != Duration::zero();
   return fmt::format("{} at {:.{}f} s", fault.action, ToSeconds(fault.begin),
                      has_microseconds ? 6 : 3);
+}
+
+// Returns the faults that explain `delay`, which is the sum of `parts`.
+std::set<const Incident*> SelectNamedFaults(const DelayParts& parts, Duration delay) {
+  std::map<const Incident*, double> times_s;
+  double longest_s = 0;
+  for (const auto& [key, time] : parts) {
+    if (key.fault == nullptr || time <= Duration::zero()) continue;
+    longest_s = std::max(longest_s, times_s[key.fault] += ToSeconds(time));
+  }
+  std::set<const Incident*> faults;
+  double total_s = 0;
+  for (const auto& [fault, time_s] : times_s) {
+    if (time_s < kMinShareOfLongestFault * longest_s) continue;
+    faults.insert(fault);
+    total_s += time_s;
+  }
+  if (total_s < kMinFaultShare * ToSeconds(delay)) faults.clear();
+  return faults;
 }
 
 // The time of one kind of site, or of one fault.
@@ -75,17 +96,13 @@ FlowCause CauseFinder::ExplainJob(const JobResult& job, std::span<const Identifi
 FlowCause CauseFinder::DescribeParts(const DelayParts& parts, Duration ideal_time,
                                      const FlowResult& flow) const {
   Duration delay{};
-  std::map<const Incident*, Duration> fault_times;
-  for (const auto& [key, time] : parts) {
-    delay += time;
-    fault_times[key.fault] += time;
-  }
+  for (const auto& [key, time] : parts) delay += time;
+  const std::set<const Incident*> faults = SelectNamedFaults(parts, delay);
   const bool is_slow = ToSeconds(ideal_time + delay) > kMaxSlowdownOfSize * ToSeconds(ideal_time);
   std::map<std::pair<CauseKind, const Incident*>, PartGroup> groups;
   for (const auto& [key, time] : parts) {
     if (time <= Duration::zero()) continue;
-    const bool is_named = is_slow && key.fault != nullptr &&
-                          ToSeconds(fault_times[key.fault]) >= kMinFaultShare * ToSeconds(delay);
+    const bool is_named = is_slow && faults.contains(key.fault);
     PartGroup& group =
         groups[{is_named ? CauseKind::kFault : key.site.kind, is_named ? key.fault : nullptr}];
     group.time += time;
@@ -111,6 +128,7 @@ FlowCause CauseFinder::DescribeParts(const DelayParts& parts, Duration ideal_tim
         [](const TimePart& part) { return std::pair(part.kind == CauseKind::kFault, part.time); });
     cause.kind = main_part.kind;
     cause.detail = main_part.detail;
+    if (faults.size() > 1) cause.detail += fmt::format("; one of {} faults", faults.size());
   }
   cause.parts.push_back({CauseKind::kSize, ideal_time, "its time alone on the fabric"});
   std::ranges::stable_sort(cause.parts, std::greater(), &TimePart::time);

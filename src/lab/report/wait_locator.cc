@@ -273,11 +273,14 @@ Wait WaitLocator::DescribeSpan(const WaitSpan& span, Duration time) const {
   const auto make_wait = [&](CauseKind kind) {
     return Wait{.site = {kind, span.kind, span.location}, .span = &span};
   };
+  const auto find_unavoidable_fault = [&](SwitchId id) {
+    return faults_.FindUnavoidableFault(id, GetRacks(span.destination).destination, time);
+  };
   switch (span.kind) {
     case kSourceLink:
       return make_wait(CauseKind::kSourceLink);
     case kIngress:
-      return make_wait(CauseKind::kIngress);
+      return AttributeWait(make_wait(CauseKind::kIngress), find_unavoidable_fault(source_rack_));
     case kRetransmission: {
       const WaitSpan* loss = FindLoss(span, time);
       return loss != nullptr ? DescribeLoss(span, *loss) : make_wait(CauseKind::kRetransmission);
@@ -290,7 +293,7 @@ Wait WaitLocator::DescribeSpan(const WaitSpan& span, Duration time) const {
                            faults_.FindStop(span.location, time));
     }
     case kNoRoute:
-      return make_wait(CauseKind::kNoRoute);
+      return AttributeWait(make_wait(CauseKind::kNoRoute), find_unavoidable_fault(span.location));
     case kLinkQueue:
       return DescribeLinkQueue(span.location, span.destination, time);
     case kLinkDelay:
