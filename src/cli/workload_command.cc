@@ -108,9 +108,10 @@ class WorkloadCommand : public Command {
              app.add_option("--distribution", distribution_,
                             fmt::format("Write sizes: {} or a CDF file",
                                         fmt::join(SizeDistribution::ListBuiltInNames(), ", "))));
-    Restrict({kStorage, kTraining, kCheckpoint, kRebuild, kRpc},
+    Restrict({kStorage, kUniform, kStep, kSwing, kTraining, kCheckpoint, kRebuild, kRpc},
              AddParsedOption(app, "--skew", options_.skew, ParseNumber,
-                             "Zipf exponent of the racks' and experts' weights (default: 0.5)"));
+                             "Zipf exponent of the racks' and experts' weights (default: 0.5, or 0 "
+                             "for uniform, step and swing)"));
   }
 
   void AddTrainingOptions(CLI::App& app) {

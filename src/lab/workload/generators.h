@@ -73,10 +73,10 @@ struct WorkloadOptions {
 
   TrainingOptions training;
 
-  // Storage, and `skew` also for the kinds from kTraining on. Rack or expert N in a random order
-  // has the weight N^-skew.
+  // Storage, and `skew` also for the kinds from kTraining on and those with phases. Rack or expert N
+  // in a random order has the weight N^-skew.
   std::optional<SizeDistribution> distribution;
-  double skew = 0.5;
+  std::optional<double> skew;
 
   // Uniform, step, swing, bursts and mixed.
   std::optional<Duration> period;

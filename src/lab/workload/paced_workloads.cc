@@ -1,9 +1,9 @@
 // Workloads whose load follows a schedule, whatever the fabric does. Their flows form permutations,
-// so every host has the same load.
+// so every host has the same load unless the options have a skew.
 #include <cmath>
 
 #include "core/config/values.h"
-#include "lab/workload/workload_builder.h"
+#include "lab/workload/skewed_hosts.h"
 
 namespace suvi {
 namespace {
@@ -99,14 +99,24 @@ void AddPhases(WorkloadBuilder& builder, const std::vector<HostIndex>& hosts,
   const Duration duration = phases.back().end;
   const double lowest_load = std::ranges::min(phases, {}, &Phase::load).load;
   const LoadMeter background = AddOpenFlows(builder, duration, lowest_load / 2);
+  const size_t rack_count = builder.topology.addresses.rack_count();
+  const std::vector<double> rack_weights =
+      builder.options.skew ? DrawZipfWeights(builder, rack_count) : std::vector(rack_count, 1.0);
+  // A busy rack both sends and receives more.
+  const auto get_weight = [&](const Flow& flow) {
+    return std::max(rack_weights[builder.GetRack(flow.source)],
+                    rack_weights[builder.GetRack(flow.destination)]);
+  };
   for (const Phase& phase : phases) {
     std::vector<Flow> pattern;
     for (size_t index = 0; index < builder.options.flows_per_host; ++index) {
       std::ranges::copy(builder.DrawPermutation(hosts), std::back_inserter(pattern));
     }
+    LoadMeter meter = builder.idle_meter;
+    for (const Flow& flow : pattern) meter.AddPayload(flow, get_weight(flow));
+    // Of a flow with the weight 1.
     const double bytes_per_second =
-        background.GetHeadroom(builder.MeasurePattern(pattern), phase.load * ToSeconds(duration)) /
-        ToSeconds(duration);
+        background.GetHeadroom(meter, phase.load * ToSeconds(duration)) / ToSeconds(duration);
     if (bytes_per_second <= 0) continue;
     const double phase_seconds = ToSeconds(phase.end - phase.start);
     const auto size_bytes =
@@ -115,11 +125,13 @@ void AddPhases(WorkloadBuilder& builder, const std::vector<HostIndex>& hosts,
     const JobIndex job = builder.flows.AddJob(phase.job_name);
     for (Flow flow : pattern) {
       // A random offset within one packet interval keeps the flows out of lockstep.
-      const double packet_seconds = std::min(flow.packet_bytes / bytes_per_second, phase_seconds);
+      const double weight = get_weight(flow);
+      const double packet_seconds =
+          std::min(flow.packet_bytes / (weight * bytes_per_second), phase_seconds);
       flow.start = phase.start + FromSeconds(builder.random.DrawFraction() * packet_seconds);
-      flow.rate_bps = 8 * bytes_per_second;
+      flow.rate_bps = 8 * weight * bytes_per_second;
       flow.job = job;
-      builder.AddFlow(flow, *size_bytes);
+      builder.AddFlow(flow, weight * *size_bytes);
     }
   }
 }

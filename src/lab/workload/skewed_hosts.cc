@@ -5,9 +5,11 @@
 namespace suvi {
 
 std::vector<double> DrawZipfWeights(WorkloadBuilder& builder, size_t count) {
+  constexpr double kDefaultSkew = 0.5;
+  const double skew = builder.options.skew.value_or(kDefaultSkew);
   std::vector<double> weights(count);
   for (size_t index = 0; index < count; ++index) {
-    weights[index] = std::pow(static_cast<double>(index + 1), -builder.options.skew);
+    weights[index] = std::pow(static_cast<double>(index + 1), -skew);
   }
   builder.Shuffle(weights);
   return weights;

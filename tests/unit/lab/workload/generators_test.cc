@@ -137,6 +137,20 @@ TEST_F(Generators, StorageWritesGoToThreeOtherRacksWithSkew) {
   EXPECT_GT(std::ranges::max(rack_counts), 8 * std::ranges::min(rack_counts));
 }
 
+TEST_F(Generators, SkewLeavesOnlyTheBusiestRackAtTheLoad) {
+  const FlowTable flows =
+      GenerateWorkload(WorkloadKind::kUniform, topology_, {.load = 0.8, .skew = 1});
+  EXPECT_NEAR(MeasureFlows(topology_, flows) / 5, 0.8, 0.01);
+  std::array<uint64_t, 16> sent_bytes{};
+  std::array<uint64_t, 16> received_bytes{};
+  for (const Flow& flow : flows.flows()) {
+    sent_bytes[flow.source / 4] += flow.size_bytes;
+    received_bytes[flow.destination / 4] += flow.size_bytes;
+  }
+  EXPECT_GT(std::ranges::max(sent_bytes), 4 * std::ranges::min(sent_bytes));
+  EXPECT_EQ(std::ranges::max(sent_bytes), std::ranges::max(received_bytes));
+}
+
 TEST_F(Generators, AHeavyTailStillLoadsManyHosts) {
   const FlowTable flows =
       GenerateWorkload(WorkloadKind::kStorage, topology_,
