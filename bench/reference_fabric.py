@@ -56,13 +56,14 @@ BRIEF_KEYS = ("switch_cpu_s", "cpu_s", "round_trip_ms", "on_schedule_share", "cp
 class ReferenceFabric:
     """The topology, run directory and results of one benchmark, all in `directory`."""
 
-    def __init__(self, options: argparse.Namespace, directory: Path) -> None:
+    def __init__(self, options: argparse.Namespace, directory: Path,
+                 preset: str = "reference") -> None:
         self.options = options
         self.directory = directory
         self.environment = os.environ | {"SUVI_RUN_DIR": str(directory / "run")}
         self.cpu_sampler = CpuSampler()
         self.topology = directory / "topology.yaml"
-        self.run_command("generate", "--preset=reference", f"--link-rate={options.link_rate}",
+        self.run_command("generate", f"--preset={preset}", f"--link-rate={options.link_rate}",
                          f"--pods={options.pods}", f"--base-port={options.base_port}",
                          output_name=self.topology.name)
 
