@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -21,6 +22,13 @@ constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 [[noreturn]] void ThrowReadError(const std::filesystem::path& path, std::string_view cause) {
   throw InputError(fmt::format("{}: {}", path.string(), cause));
+}
+
+void RefuseZeroBytes(const std::filesystem::path& path, std::string_view text, size_t begin) {
+  if (const size_t offset = text.find('\0', begin); offset != std::string::npos) {
+    ThrowFileError(path.string(), GetLineAt(text, offset),
+                   "found a zero byte, as in UTF-16 or binary files; save the file as UTF-8");
+  }
 }
 
 }  // namespace
@@ -43,13 +51,26 @@ std::string ReadTextFile(const std::filesystem::path& path, size_t max_size) {
     if (size < 0) ThrowReadError(path, std::strerror(errno));
     text.append(buffer.data(), size);
     check_size(text.size());
-    if (const size_t offset = text.find('\0', text.size() - size); offset != std::string::npos) {
-      ThrowFileError(path.string(), GetLineAt(text, offset),
-                     "found a zero byte, as in UTF-16 or binary files; save the file as UTF-8");
-    }
+    RefuseZeroBytes(path, text, text.size() - size);
   }
   if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
   return text;
+}
+
+void VisitTextFile(const std::filesystem::path& path, size_t max_size,
+                   const std::function<void(std::string_view)>& visit) {
+  constexpr size_t kMinMappedSize = 16 << 20;
+  std::error_code error;
+  const size_t size = std::filesystem::file_size(path, error);
+  if (error || size < kMinMappedSize || size > max_size) return visit(ReadTextFile(path, max_size));
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  void* data =
+      file.is_open() ? mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.get(), 0) : MAP_FAILED;
+  if (data == MAP_FAILED) ThrowReadError(path, std::strerror(errno));
+  const absl::Cleanup unmap = [&] { munmap(data, size); };
+  const std::string_view text(static_cast<const char*>(data), size);
+  RefuseZeroBytes(path, text, 0);
+  visit(text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
 }
 
 void WriteTextFile(const std::filesystem::path& path, std::string_view text) {

@@ -1,14 +1,22 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 
 namespace suvi {
 
+inline constexpr size_t kMaxTextFileSize = size_t{4} << 30;
+
 // Returns the content of a file or pipe, without a UTF-8 byte order mark. Throws InputError if it
 // cannot be read, is UTF-16 or binary, or is longer than `max_size` bytes.
-std::string ReadTextFile(const std::filesystem::path& path, size_t max_size = size_t{4} << 30);
+std::string ReadTextFile(const std::filesystem::path& path, size_t max_size = kMaxTextFileSize);
+
+// Calls `visit` with the result of ReadTextFile. A large regular file is mapped, which takes
+// neither a copy nor memory; the process then gets SIGBUS if another truncates the file.
+void VisitTextFile(const std::filesystem::path& path, size_t max_size,
+                   const std::function<void(std::string_view)>& visit);
 
 // Creates or replaces the file at `path`. Throws OperationError if a write fails.
 void WriteTextFile(const std::filesystem::path& path, std::string_view text);

@@ -47,8 +47,14 @@ class ValidateCommand : public Command {
   [[nodiscard]] std::string ValidateFile() const {
     std::optional<Topology> topology;
     if (!topology_path_.empty()) topology = LoadTopology(topology_path_);
-    const std::string text = ReadTextFile(path_);
+    std::string description;
+    VisitTextFile(path_, kMaxTextFileSize,
+                  [&](std::string_view text) { description = ValidateText(text, topology); });
+    return description;
+  }
 
+  [[nodiscard]] std::string ValidateText(std::string_view text,
+                                         const std::optional<Topology>& topology) const {
     if (HasAnyCsvColumn(text, {"flow_id", "src_host", "size_bytes"})) {
       return DescribeFlows(ParseFlowFile(text, path_, topology ? &*topology : nullptr));
     }

@@ -3,12 +3,15 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_split.h>
 
+#include <deque>
+
 #include "base/text_file.h"
 #include "core/config/values.h"
 #include "lab/workload/dependency_graph.h"
 #include "lab/workload/flow_columns.h"
 #include "lab/workload/flow_id_index.h"
 #include "lab/workload/host_frames.h"
+#include "lab/workload/parallel_tasks.h"
 
 namespace suvi {
 namespace {
@@ -63,17 +66,25 @@ bool IsTotalLabel(std::string_view id) {
   return name.starts_with("sum") || name.find("total") != std::string::npos;
 }
 
+struct ParsedRow {
+  Flow flow;
+  uint32_t line = 0;
+  std::string id;
+  std::string job;
+  std::string after;
+};
+
 class FlowFileParser {
  public:
   FlowFileParser(std::string file_name, const Topology* topology, size_t expected_row_count)
       : file_name_(std::move(file_name)), topology_(topology) {
     flows_.Reserve(expected_row_count);
-    lines_.reserve(expected_row_count);
+    lines_.reserve(expected_row_count * 5 / 4);
   }
 
-  void AddRow(const CsvRow& row) {
-    Flow flow = ParseFlow(row);
-    const std::string_view id = row.GetText(kFlowId);
+  void AddRow(const ParsedRow& row) try {
+    Flow flow = row.flow;
+    const std::string_view id = row.id;
     if (flows_.size() > 1 && flow.size_bytes == byte_count_ && IsTotalLabel(id)) {
       throw InputError(fmt::format(
           "the row {} is the sum of the rows above it, not a flow; delete it", Quote(id)));
@@ -83,10 +94,10 @@ class FlowFileParser {
     if (id.front() == '@') {
       throw InputError(fmt::format("flow_id {} starts with '@', which marks a job", Quote(id)));
     }
-    if (row.HasValue(kJob)) flow.job = GetJob(row.GetText(kJob));
+    if (!row.job.empty()) flow.job = GetJob(row.job);
 
     after_.clear();
-    const std::string_view after = row.GetText(kAfter);
+    const std::string_view after = row.after;
     if (!after.empty()) {
       for (const absl::string_view name :
            absl::StrSplit(absl::string_view(after.data(), after.size()), absl::ByAnyChar(" \t"),
@@ -96,7 +107,9 @@ class FlowFileParser {
       }
     }
     flows_.AddFlow(flow, after_, id);
-    lines_.push_back(row.line());
+    lines_.push_back(row.line);
+  } catch (const InputError& error) {
+    ThrowFileError(file_name_, row.line, error.what());
   }
 
   FlowTable Finish() {
@@ -165,12 +178,30 @@ class FlowFileParser {
   std::vector<Dependency> after_;
 };
 
-// Extrapolates from the start of `text`, with a margin: reserved memory is free until it is used.
+class FlowBlock final : public CsvBlock {
+ public:
+  explicit FlowBlock(FlowFileParser& parser) : parser_(parser) {}
+
+  void AddRow(const CsvRow& row) override {
+    rows_.push_back({ParseFlow(row), static_cast<uint32_t>(row.line()),
+                     std::string(row.GetText(kFlowId)), std::string(row.GetText(kJob)),
+                     std::string(row.GetText(kAfter))});
+  }
+  void Commit() override {
+    for (const ParsedRow& row : rows_) parser_.AddRow(row);
+  }
+
+ private:
+  FlowFileParser& parser_;
+  std::deque<ParsedRow> rows_;
+};
+
+// Extrapolates from the start of `text`.
 size_t EstimateRowCount(std::string_view text) {
   constexpr size_t kSampleSize = 1 << 20;
   const size_t sample_size = std::min(text.size(), kSampleSize);
   const size_t row_size = std::max(sample_size / GetLineAt(text, sample_size), kMinRowSize);
-  return std::min(text.size() / row_size * 5 / 4, kMaxFlowCount);
+  return std::min(text.size() / row_size, kMaxFlowCount);
 }
 
 }  // namespace
@@ -200,15 +231,20 @@ FlowTable ParseFlowFile(std::string_view text, std::string_view file_name,
     ThrowFileError(file_name, kMaxFlowCount + 2,
                    fmt::format("the row count exceeds the limit of {}", kMaxFlowCount));
   }
-  FlowFileParser parser(std::string(file_name), topology, EstimateRowCount(text));
-  const auto warning = ParseCsv(text, file_name, flow_file::kColumns,
-                                [&](const CsvRow& row) { parser.AddRow(row); });
+  const size_t row_count = EstimateRowCount(text);
+  FlowFileParser parser(std::string(file_name), topology, row_count);
+  const auto warning = ParseCsvBlocks(text, file_name, flow_file::kColumns, CountThreads(row_count),
+                                      [&] { return std::make_unique<FlowBlock>(parser); });
   if (warning) PrintWarning(*warning);
   return parser.Finish();
 }
 
 FlowTable ReadFlowFile(const std::filesystem::path& path, const Topology* topology) {
-  return ParseFlowFile(ReadTextFile(path), path.string(), topology);
+  FlowTable flows;
+  VisitTextFile(path, kMaxTextFileSize, [&](std::string_view text) {
+    flows = ParseFlowFile(text, path.string(), topology);
+  });
+  return flows;
 }
 
 }  // namespace suvi

@@ -3,11 +3,10 @@
 #include "base/errors.h"
 #include "lab/workload/flow_columns.h"
 #include "lab/workload/flow_file.h"
+#include "lab/workload/parallel_tasks.h"
 
 namespace suvi {
 namespace {
-
-constexpr size_t kWriteBufferSize = 1 << 16;
 
 void AppendRow(const FlowTable& flows, FlowIndex index, size_t column_count, std::string& text) {
   constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
@@ -77,14 +76,11 @@ void WriteFlowFile(const FlowTable& flows, std::ostream& output) {
     text.append(column.name).push_back(',');
   }
   text.back() = '\n';
-  for (FlowIndex flow = 0; flow < flows.size() && output; ++flow) {
-    AppendRow(flows, flow, column_count, text);
-    if (text.size() >= kWriteBufferSize) {
-      output << text;
-      text.clear();
-    }
-  }
-  if (!(output << text << std::flush)) throw OperationError("cannot write the flow file");
+  WriteRows(
+      flows.size(),
+      [&](size_t flow, std::string& rows) { AppendRow(flows, flow, column_count, rows); },
+      output << text);
+  if (!output.flush()) throw OperationError("cannot write the flow file");
 }
 
 }  // namespace suvi

@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
+#include "lab/workload/parallel_tasks.h"
 
 namespace suvi {
 
 void FlowTable::Reserve(size_t flow_count) {
   constexpr size_t kTypicalIdSize = 16;
+  flow_count += flow_count / 4;
   flows_.reserve(flow_count);
   ids_.reserve(flow_count * kTypicalIdSize);
   id_offsets_.reserve(flow_count + 1);
@@ -30,6 +32,11 @@ FlowIndex FlowTable::AddFlow(const Flow& flow, std::span<const Dependency> after
     throw InputError("the flow ids or the dependencies exceed the limit of 2^32 bytes or entries");
   }
   flows_.push_back(flow);
+  constexpr size_t kPopulatedCount = 1 << 20;
+  if (index % kPopulatedCount == 0 && index > 0) {
+    PopulatePages(std::as_writable_bytes(
+        std::span(&flows_.back(), std::min(kPopulatedCount, flows_.capacity() - index))));
+  }
   ids_.append(id);
   id_offsets_.push_back(ids_.size());
   if (after.empty()) return index;

@@ -73,6 +73,7 @@ struct Dependency {
 
 class FlowTable {
  public:
+  // Adds a margin, which takes no memory until it is used.
   void Reserve(size_t flow_count);
   JobIndex AddJob(std::string name);
   // An empty `id` stands for the flow's index in decimal. `after` may name later flows.

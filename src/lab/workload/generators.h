@@ -73,8 +73,8 @@ struct WorkloadOptions {
 
   TrainingOptions training;
 
-  // Storage, and `skew` also for the kinds from kTraining on and those with phases. Rack or expert N
-  // in a random order has the weight N^-skew.
+  // Storage, and `skew` also for the kinds from kTraining on and those with phases. Rack or expert
+  // N in a random order has the weight N^-skew.
   std::optional<SizeDistribution> distribution;
   std::optional<double> skew;
 

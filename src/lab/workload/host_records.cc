@@ -104,4 +104,13 @@ Duration HostRecords::GetLongestDeliveryGap() const {
   return longest;
 }
 
+std::vector<std::vector<FlowIndex>> HostRecords::ListScheduledFlows(const FlowTable& flows,
+                                                                    size_t host_count) const {
+  std::vector<std::vector<FlowIndex>> host_flows(host_count);
+  for (FlowIndex flow = 0; flow < flows.size(); ++flow) {
+    if (senders[flow].scheduled_start != kNoTime) host_flows[flows[flow].source].push_back(flow);
+  }
+  return host_flows;
+}
+
 }  // namespace suvi

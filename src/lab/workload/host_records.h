@@ -147,6 +147,9 @@ struct HostRecords {
   void AddLateness(const DurationHistogram& histogram);
   [[nodiscard]] PacketTotals GetPacketTotals() const;
   [[nodiscard]] Duration GetLongestDeliveryGap() const;
+  // Returns, for each source, its `flows` that have a scheduled start.
+  [[nodiscard]] std::vector<std::vector<FlowIndex>> ListScheduledFlows(const FlowTable& flows,
+                                                                       size_t host_count) const;
 
   // Indexed by FlowIndex. Entries of other machines' hosts have their default values.
   std::vector<SenderRecord> senders;

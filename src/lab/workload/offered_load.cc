@@ -139,12 +139,7 @@ std::vector<PairLoad> RecordLoads(RackId source, const DestinationLoads& loads,
 
 void ComputeOfferedLoad(const Topology& topology, const FlowTable& flows, HostRecords& records) {
   const std::vector<RackId> racks = ListHostRacks(topology);
-  std::vector<std::vector<FlowIndex>> host_flows(racks.size());
-  for (FlowIndex flow = 0; flow < flows.size(); ++flow) {
-    if (records.senders[flow].scheduled_start != kNoTime) {
-      host_flows[flows[flow].source].push_back(flow);
-    }
-  }
+  const auto host_flows = records.ListScheduledFlows(flows, racks.size());
   std::vector<std::vector<PairLoad>> pair_loads(topology.addresses.rack_count());
   RunInParallel(flows.size(), pair_loads.size(), [&](size_t rack) {
     const size_t bin_count = records.rack_load[rack].size();

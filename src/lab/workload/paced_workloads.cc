@@ -75,6 +75,7 @@ LoadMeter AddOpenFlows(WorkloadBuilder& builder, Duration duration, double load)
 
   const double size_bytes = burst_count * options.burst_packets * packet_bytes;
   const JobIndex job = builder.flows.AddJob("open");
+  builder.flows.Reserve(builder.flows.size() + options.open_flow_count);
   for (size_t index = 0; index < options.open_flow_count; ++index) {
     if (index % pattern.size() == 0) pattern = builder.DrawPermutation(builder.ListHosts());
     Flow flow = pattern[index % pattern.size()];

@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include "lab/workload/offered_load.h"
+#include "lab/workload/parallel_tasks.h"
 #include "lab/workload/traffic_context.h"
 
 namespace suvi {
@@ -105,12 +106,14 @@ TrafficContext::TrafficContext(const Topology& fabric_topology, const FlowTable&
               [this](std::span<const FlowIndex> released_flows, Duration now) {
                 ReleaseFlows(*this, released_flows, now);
               }),
-      receive_states(flows.size()),
       independent_flows(topology.addresses.host_count()),
       shared_states(topology.addresses.host_count()) {
   min_delays.resize(placement.active_hosts.size());
   for (SharedValue<Duration>& delay : min_delays) delay.Set(Duration::max());
-  records.senders.resize(flows.size());
+  ReserveInParallel(receive_states, flows.size());
+  ReserveInParallel(records.senders, flows.size());
+  RunInParallel(flows.size(), {[&] { receive_states.resize(flows.size()); },
+                               [&] { records.senders.resize(flows.size()); }});
   records.hosts.resize(topology.addresses.host_count());
   for (HostIndex host = 0; host < records.hosts.size(); ++host) {
     records.host_loads.push_back({.host = host});
@@ -138,9 +141,9 @@ TrafficSession::TrafficSession(const Topology& topology, const FlowTable& flows,
   }
   if (std::popcount(classes) > 1)
     context_->separate_classes = classes & ~GetClassBit(kDefaultClass);
-  for (HostIndex host = 0; host < hosts_.size(); ++host) {
+  RunInParallel(local_flow_count_, hosts_.size(), [&](size_t host) {
     if (placement.IsLocal(host)) hosts_[host] = std::make_unique<TrafficHost>(*context_, host);
-  }
+  });
 }
 
 TrafficSession::~TrafficSession() = default;
@@ -192,7 +195,7 @@ HostRecords TrafficSession::TakeRecords(TimePoint now) {
   std::erase_if(records.host_loads, [](const HostLoad& load) {
     return load.sent.bytes.empty() && load.received.bytes.empty();
   });
-  records.receivers.reserve(records.senders.size());
+  ReserveInParallel(records.receivers, records.senders.size());
   for (const ReceiveState& state : std::exchange(context_->receive_states, {})) {
     records.receivers.push_back(state.record);
   }

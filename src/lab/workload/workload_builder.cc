@@ -4,7 +4,6 @@
 
 #include <bit>
 #include <cmath>
-#include <map>
 #include <numeric>
 
 #include "base/errors.h"
@@ -13,11 +12,14 @@
 namespace suvi {
 namespace {
 
+// `hosts` are sorted by their key.
 template <typename KeyFunction>
 size_t GetLargestGroupSize(std::span<const HostIndex> hosts, KeyFunction get_key) {
-  std::map<uint32_t, size_t> group_sizes;
   size_t largest = 0;
-  for (const HostIndex host : hosts) largest = std::max(largest, ++group_sizes[get_key(host)]);
+  for (size_t first = 0, index = 0; index < hosts.size(); ++index) {
+    if (get_key(hosts[index]) != get_key(hosts[first])) first = index;
+    largest = std::max(largest, index + 1 - first);
+  }
   return largest;
 }
 
@@ -58,12 +60,14 @@ Flow WorkloadBuilder::MakeFlow(HostIndex source, HostIndex destination) const {
 
 std::vector<Flow> WorkloadBuilder::DrawPermutation(std::vector<HostIndex> hosts) {
   // No flow may stay in its group, which is possible if no group has over half of the hosts.
-  const bool can_leave_rack =
-      2 * GetLargestGroupSize(hosts, [&](HostIndex host) { return GetRack(host); }) <= hosts.size();
+  std::vector<size_t> rack_sizes(topology.addresses.rack_count());
+  for (const HostIndex host : hosts) ++rack_sizes[GetRack(host)];
+  const bool can_leave_rack = 2 * std::ranges::max(rack_sizes) <= hosts.size();
   const auto get_group = [&](HostIndex host) -> uint32_t {
     if (options.is_inter_pod) return GetPod(host);
     return can_leave_rack ? GetRack(host) : host;
   };
+  if (!std::ranges::is_sorted(hosts, {}, get_group)) std::ranges::stable_sort(hosts, {}, get_group);
   const size_t largest_size = GetLargestGroupSize(hosts, get_group);
   if (2 * largest_size > hosts.size()) {
     throw InputError(fmt::format("--inter-pod is impossible: one pod has {} of the {} hosts",
@@ -71,19 +75,29 @@ std::vector<Flow> WorkloadBuilder::DrawPermutation(std::vector<HostIndex> hosts)
   }
 
   // A rotation by the largest group is one such permutation; random swaps then mix it.
-  std::ranges::stable_sort(hosts, {}, get_group);
-  std::vector<Flow> pattern;
-  for (size_t index = 0; index < hosts.size(); ++index) {
-    pattern.push_back(MakeFlow(hosts[index], hosts[(index + largest_size) % hosts.size()]));
-  }
+  struct End {
+    HostIndex host;
+    uint32_t group;
+  };
+  std::vector<End> sources;
+  sources.reserve(hosts.size());
+  for (const HostIndex host : hosts) sources.push_back({host, get_group(host)});
+  std::vector<End> destinations = sources;
+  std::ranges::rotate(destinations, destinations.begin() + static_cast<ptrdiff_t>(largest_size));
   constexpr size_t kSwapsPerHost = 8;
-  for (size_t swap_index = 0; swap_index < kSwapsPerHost * pattern.size(); ++swap_index) {
-    Flow& first = pattern[swap_index % pattern.size()];
-    Flow& second = pattern[random.DrawBelow(pattern.size())];
-    if (get_group(first.source) != get_group(second.destination) &&
-        get_group(second.source) != get_group(first.destination)) {
-      std::swap(first.destination, second.destination);
+  for (size_t round = 0; round < kSwapsPerHost; ++round) {
+    for (size_t first = 0; first < hosts.size(); ++first) {
+      const size_t second = random.DrawBelow(hosts.size());
+      if (sources[first].group != destinations[second].group &&
+          sources[second].group != destinations[first].group) {
+        std::swap(destinations[first], destinations[second]);
+      }
     }
+  }
+  std::vector<Flow> pattern;
+  pattern.reserve(hosts.size());
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    pattern.push_back(MakeFlow(hosts[index], destinations[index].host));
   }
   return pattern;
 }

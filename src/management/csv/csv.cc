@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 #include <vector>
 
+#include "base/parallel.h"
 #include "base/text_file.h"
 #include "core/config/values.h"
 #include "management/csv/csv_number.h"
@@ -16,11 +18,18 @@ namespace {
 
 constexpr size_t kMaxTitleLineCount = 100;
 constexpr size_t kMaxHeaderSize = 1 << 16;
+// The rows of a block stay in a core's cache until they are committed.
+constexpr size_t kBlockSize = 512 << 10;
 // A spreadsheet evaluates a field that starts with one of these, or hides the apostrophe.
 constexpr std::string_view kFormulaCharacters = "=+-@'";
 
 bool StartsLikeFormula(std::string_view text) {
   return !text.empty() && kFormulaCharacters.find(text.front()) != std::string_view::npos;
+}
+
+bool NeedsQuotes(char byte) {
+  return byte == ',' || byte == ';' || byte == '\t' || byte == '"' || byte == '\r' ||
+         byte == '\n' || byte == '#';
 }
 
 // Removes the first line from `text`, and returns it without its terminator.
@@ -207,6 +216,87 @@ std::optional<size_t> FindRowAboveHeader(
   return std::nullopt;
 }
 
+using RowVisitor = std::function<void(const CsvRow&)>;
+
+// `visit` shows whether a line above the header is a row.
+Header ReadHeader(std::string_view text, std::string_view file_name,
+                  std::span<const CsvColumn> columns, const RowVisitor& visit) {
+  const std::optional<Header> header = FindHeader(text, columns);
+  if (!header) {
+    ThrowFileError(file_name, 1, "expected the header row " + JoinColumnNames(columns));
+  }
+  try {
+    CheckHeader(*header, columns);
+  } catch (const InputError& error) {
+    ThrowFileError(file_name, header->line, error.what());
+  }
+  const auto read_row = [&](std::span<std::string_view> fields, size_t line) {
+    visit(CsvRow(columns, fields, header->delimiter, line));
+  };
+  if (const std::optional<size_t> line = FindRowAboveHeader(text, *header, columns, read_row)) {
+    ThrowFileError(
+        file_name, *line,
+        fmt::format("this row is above the header in line {}; move the header to the top",
+                    header->line));
+  }
+  return *header;
+}
+
+// Whole lines of a file's body.
+struct Lines {
+  std::string_view text;
+  size_t first_line = 0;
+};
+
+// Returns false if `lines` end inside a quoted field, before the end of the file.
+bool ParseRows(Lines lines, Header& header, std::string_view file_name,
+               std::span<const CsvColumn> columns, const RowVisitor& visit) {
+  // If the first column holds free text, a leading '#' is data.
+  const bool has_comments = header.columns[0] && columns[*header.columns[0]].is_required;
+  const bool is_last = lines.text.end() == header.body.end();
+  RowSplitter splitter(header.delimiter);
+  std::vector<std::string_view> fields(columns.size());
+  RowSplitter::Result result = RowSplitter::Result::kRow;
+  size_t row_line = header.line;
+  try {
+    for (size_t line = lines.first_line; !lines.text.empty(); ++line) {
+      const std::string_view line_text = TakeLine(lines.text);
+      if (result == RowSplitter::Result::kRow) {
+        if (line_text == header.text || (has_comments && IsComment(line_text, header.delimiter)))
+          continue;
+        row_line = line;
+      }
+      result = splitter.AddLine(line_text);
+      if (result == RowSplitter::Result::kMisplacedQuote) break;
+      if (result == RowSplitter::Result::kRow && ArrangeFields(splitter, header, columns, fields)) {
+        visit(CsvRow(columns, fields, header.delimiter, row_line));
+      }
+    }
+    if (result == RowSplitter::Result::kRow) return true;
+    if (result == RowSplitter::Result::kInsideQuotes && !is_last) return false;
+    throw InputError("unbalanced quote; enclose the field in quotes and double those inside it");
+  } catch (const InputError& error) {
+    ThrowFileError(file_name, row_line, error.what());
+  }
+}
+
+// Each block but the last ends with a line feed.
+std::vector<Lines> SplitBlocks(const Header& header, size_t thread_count) {
+  std::vector<Lines> blocks;
+  for (std::string_view body = header.body; !body.empty();
+       body.remove_prefix(blocks.back().text.size())) {
+    blocks.push_back({body.substr(0, std::min(body.find('\n', kBlockSize), body.size()) + 1)});
+  }
+  RunOnThreads(std::min(thread_count, blocks.size()), blocks.size(), [&](size_t index) {
+    for (std::string_view text = blocks[index].text; !text.empty(); TakeLine(text)) {
+      ++blocks[index].first_line;
+    }
+  });
+  size_t line = header.line + 1;
+  for (Lines& block : blocks) line += std::exchange(block.first_line, line);
+  return blocks;
+}
+
 }  // namespace
 
 template <typename Parser>
@@ -247,49 +337,48 @@ Rate CsvRow::GetRate(size_t column) const {
 std::optional<std::string> ParseCsv(std::string_view text, std::string_view file_name,
                                     std::span<const CsvColumn> columns,
                                     const std::function<void(const CsvRow&)>& visit) {
-  std::optional<Header> header = FindHeader(text, columns);
-  if (!header) {
-    ThrowFileError(file_name, 1, "expected the header row " + JoinColumnNames(columns));
-  }
-  // If the first column holds free text, a leading '#' is data.
-  const bool has_comments = header->columns[0] && columns[*header->columns[0]].is_required;
+  Header header = ReadHeader(text, file_name, columns, visit);
+  ParseRows({header.body, header.line + 1}, header, file_name, columns, visit);
+  return DescribeIgnoredColumns(header, columns, file_name);
+}
 
-  size_t row_line = header->line;
-  try {
-    CheckHeader(*header, columns);
-    const auto read_row = [&](std::span<std::string_view> row_fields, size_t line) {
-      visit(CsvRow(columns, row_fields, header->delimiter, line));
+std::optional<std::string> ParseCsvBlocks(
+    std::string_view text, std::string_view file_name, std::span<const CsvColumn> columns,
+    size_t thread_count, const std::function<std::unique_ptr<CsvBlock>()>& create_block) {
+  const Header initial_header =
+      ReadHeader(text, file_name, columns, [&](const CsvRow& row) { create_block()->AddRow(row); });
+  Header header = initial_header;
+  // Returns the second stage, which returns false if `lines` end inside a quoted field.
+  const auto parse_block = [&](Lines lines) -> std::function<bool()> {
+    const std::shared_ptr<CsvBlock> block = create_block();
+    Header block_header = initial_header;
+    std::exception_ptr error;
+    try {
+      const auto add_row = [&](const CsvRow& row) { block->AddRow(row); };
+      if (!ParseRows(lines, block_header, file_name, columns, add_row)) return [] { return false; };
+    } catch (const InputError&) {
+      error = std::current_exception();
+    }
+    return [&header, block, error, names = std::move(block_header.names)] {
+      block->Commit();
+      if (error) std::rethrow_exception(error);
+      for (size_t field = 0; field < names.size(); ++field) {
+        if (header.names[field].empty()) header.names[field] = names[field];
+      }
+      return true;
     };
-    if (const std::optional<size_t> line = FindRowAboveHeader(text, *header, columns, read_row)) {
-      row_line = *line;
-      throw InputError(fmt::format(
-          "this row is above the header in line {}; move the header to the top", header->line));
-    }
-    RowSplitter splitter(header->delimiter);
-    std::vector<std::string_view> fields(columns.size());
-    RowSplitter::Result result = RowSplitter::Result::kRow;
-    std::string_view body = header->body;
-    for (size_t line = header->line + 1; !body.empty(); ++line) {
-      const std::string_view line_text = TakeLine(body);
-      if (result == RowSplitter::Result::kRow) {
-        if (line_text == header->text || (has_comments && IsComment(line_text, header->delimiter)))
-          continue;
-        row_line = line;
-      }
-      result = splitter.AddLine(line_text);
-      if (result == RowSplitter::Result::kMisplacedQuote) break;
-      if (result == RowSplitter::Result::kRow &&
-          ArrangeFields(splitter, *header, columns, fields)) {
-        read_row(fields, row_line);
-      }
-    }
-    if (result != RowSplitter::Result::kRow) {
-      throw InputError("unbalanced quote; enclose the field in quotes and double those inside it");
-    }
-  } catch (const InputError& error) {
-    ThrowFileError(file_name, row_line, error.what());
-  }
-  return DescribeIgnoredColumns(*header, columns, file_name);
+  };
+  // Each block is presumed to begin outside a quoted field. From one that ends inside one, the rest
+  // of the file is parsed as a whole.
+  std::optional<Lines> rest;
+  const std::vector<Lines> blocks = SplitBlocks(header, thread_count);
+  RunInOrder(std::min(thread_count, blocks.size()), blocks.size(), [&](size_t index) {
+    return [&, lines = blocks[index], commit = parse_block(blocks[index])] {
+      if (!rest && !commit()) rest = {{lines.text.begin(), header.body.end()}, lines.first_line};
+    };
+  });
+  if (rest) parse_block (*rest)();
+  return DescribeIgnoredColumns(header, columns, file_name);
 }
 
 bool HasCsvColumn(std::string_view text, std::string_view name) {
@@ -297,8 +386,9 @@ bool HasCsvColumn(std::string_view text, std::string_view name) {
 }
 
 std::string EscapeCsvField(std::string_view text) {
-  std::string field = fmt::format("{}{}", StartsLikeFormula(Trim(text)) ? "'" : "", text);
-  if (field.find_first_of(",;\t\"\r\n#") == std::string::npos) return field;
+  std::string field(text);
+  if (StartsLikeFormula(Trim(text))) field.insert(0, 1, '\'');
+  if (std::ranges::none_of(text, NeedsQuotes)) return field;
   std::string quoted(csv_write(nullptr, 0, field.data(), field.size()), '\0');
   csv_write(quoted.data(), quoted.size(), field.data(), field.size());
   return quoted;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -58,6 +59,24 @@ class CsvRow {
 std::optional<std::string> ParseCsv(std::string_view text, std::string_view file_name,
                                     std::span<const CsvColumn> columns,
                                     const std::function<void(const CsvRow&)>& visit);
+
+// Collects consecutive rows of a file.
+class CsvBlock {
+ public:
+  virtual ~CsvBlock() = default;
+
+  // Runs concurrently with the calls for other blocks.
+  virtual void AddRow(const CsvRow& row) = 0;
+  // Runs for one block at a time, in the order of the file, and before the error of any later row
+  // is thrown. An error of its own must name its line.
+  virtual void Commit() = 0;
+};
+
+// As ParseCsv, for a file that may be large, on up to `thread_count` threads. A block can be
+// discarded without Commit.
+std::optional<std::string> ParseCsvBlocks(
+    std::string_view text, std::string_view file_name, std::span<const CsvColumn> columns,
+    size_t thread_count, const std::function<std::unique_ptr<CsvBlock>()>& create_block);
 
 // Whether one of the first rows of `text` is a header with the column `name`.
 bool HasCsvColumn(std::string_view text, std::string_view name);

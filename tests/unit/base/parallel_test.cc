@@ -23,5 +23,26 @@ TEST(ParallelTest, ExceptionOfAnyThreadEndsTheLoop) {
   EXPECT_THROW(RunOnThreads(/*thread_count=*/4, SIZE_MAX / 2, run), std::range_error);
 }
 
+TEST(ParallelTest, SecondStagesRunInOrderUntilTheFirstException) {
+  for (const bool is_thrown_early : {false, true}) {
+    size_t committed_count = 0;
+    const auto prepare = [&](size_t index) -> std::function<void()> {
+      if (index > 500 || (index == 500 && is_thrown_early))
+        throw std::runtime_error(std::to_string(index));
+      return [&, index] {
+        if (index == 500) throw std::runtime_error(std::to_string(index));
+        EXPECT_EQ(committed_count++, index);
+      };
+    };
+    try {
+      RunInOrder(/*thread_count=*/4, /*count=*/1000, prepare);
+      ADD_FAILURE();
+    } catch (const std::runtime_error& error) {
+      EXPECT_STREQ(error.what(), "500");
+    }
+    EXPECT_EQ(committed_count, 500);
+  }
+}
+
 }  // namespace
 }  // namespace suvi

@@ -24,5 +24,18 @@ TEST(TextFileTest, WriteProtectedFileIsNotReplaced) {
   ASSERT_EQ(seteuid(user_id), 0);
 }
 
+TEST(TextFileTest, MappedFileIsCheckedLikeAReadOne) {
+  const fs::path path = fs::temp_directory_path() / ("suvi-mapped-" + std::to_string(getpid()));
+  std::string text;
+  text.resize(16 << 20, 'x');
+  const auto expect_text = [&](std::string_view mapped) { EXPECT_TRUE(mapped == text); };
+  WriteTextFile(path, "\xef\xbb\xbf" + text);
+  VisitTextFile(path, SIZE_MAX, expect_text);
+  EXPECT_THROW(VisitTextFile(path, text.size(), expect_text), InputError);
+  WriteTextFile(path, text + '\0');
+  EXPECT_THROW(VisitTextFile(path, SIZE_MAX, expect_text), InputError);
+  fs::remove(path);
+}
+
 }  // namespace
 }  // namespace suvi
