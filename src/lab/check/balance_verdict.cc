@@ -216,11 +216,8 @@ class WindowJudge {
           context_.steps.ListChangedPairs(window_, [&](RackId source, RackId destination) {
             return HasFault(source, destination, context_.steps.GetStepBytes(source));
           });
-      for (size_t source = 0; source < destinations.size(); ++source) {
-        paths_.MarkShortestPaths(source, destinations[source], has_step_);
-        if (disturbances_.empty()) continue;
-        context_.intact_paths.MarkShortestPaths(source, destinations[source], has_step_);
-      }
+      paths_.MarkShortestPaths(destinations, has_step_);
+      if (!disturbances_.empty()) context_.intact_paths.MarkShortestPaths(destinations, has_step_);
     }
     return has_step_[wire];
   }

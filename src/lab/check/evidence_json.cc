@@ -7,16 +7,25 @@
 #include <set>
 #include <sstream>
 
+#include "base/parallel.h"
 #include "core/config/values.h"
 #include "lab/check/fabric_state.h"
+#include "lab/check/json_array_pieces.h"
 #include "lab/check/summary.h"
 #include "lab/check/wait_monitor.h"
+#include "lab/workload/parallel_tasks.h"
 #include "management/topology/config_json.h"
 
 namespace suvi {
 namespace {
 
 using Json = nlohmann::json;
+
+// The arrays that take most of a large fabric's file.
+constexpr auto kLongArrayNames =
+    std::to_array<std::string_view>({"waits", "host_loads", "pair_loads"});
+constexpr size_t kPieceSize = 256 << 10;
+constexpr size_t kBytesPerValue = 4;
 
 // One list of fields for each structure serves both directions.
 #define SUVI_FIELD(name) visit(#name, value.name);
@@ -208,6 +217,17 @@ void Decode(const Json& json, Value& value) {
   }
 }
 
+// Appends the elements of `pieces`; see CutJson.
+template <typename Element>
+void DecodePieces(std::span<const std::string_view> pieces, std::vector<Element>& elements) {
+  RunInOrder(CountThreads(pieces.size() * kPieceSize / kBytesPerValue), pieces.size(),
+             [&](size_t index) {
+               auto part = std::make_shared<std::vector<Element>>();
+               Decode(Json::parse(fmt::format("[{}]", pieces[index])), *part);
+               return [&elements, part] { std::ranges::move(*part, std::back_inserter(elements)); };
+             });
+}
+
 // Whether every index lies within the topology, and every size is plausible.
 bool IsConsistent(const Evidence& evidence) {
   const Topology& topology = evidence.topology;
@@ -345,7 +365,8 @@ RunResult ParseEvidenceJson(std::string_view text) {
   RunResult result;
   bool has_held_counts = false;
   try {
-    const Json json = Json::parse(text);
+    const CutJson cut = CutJsonArrays(text, kLongArrayNames, kPieceSize);
+    const Json json = Json::parse(cut.remainder);
     if (const int version = json.at("format_version"); version > kResultFormatVersion) {
       throw InputError(fmt::format("format_version is {}; this release reads up to {}", version,
                                    kResultFormatVersion));
@@ -353,6 +374,9 @@ RunResult ParseEvidenceJson(std::string_view text) {
     result.evidence.topology = ParseTopologyJson(json.at("topology").dump());
     Decode(json, result.evidence);
     FabricEvidence& fabric = result.evidence.fabric;
+    DecodePieces(cut.pieces[0], fabric.waits);
+    DecodePieces(cut.pieces[1], result.evidence.hosts.host_loads);
+    DecodePieces(cut.pieces[2], result.evidence.hosts.pair_loads);
     if (!json.at("fabric").contains("active_duration")) fabric.active_duration = fabric.duration;
     if (!json.at("hosts").contains("pair_loads")) EstimatePairLoads(result.evidence.hosts);
     has_held_counts = json.contains(Json::json_pointer("/fabric/losses/0/held_count"));

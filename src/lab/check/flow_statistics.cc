@@ -42,8 +42,7 @@ size_t CountPeakOverlap(std::span<const FlowResult> flows, Getter get_interval) 
     begins.push_back(begin);
     ends.push_back(end);
   }
-  std::ranges::sort(begins);
-  std::ranges::sort(ends);
+  RunInParallel(flows.size(), {[&] { SortInParallel(begins); }, [&] { SortInParallel(ends); }});
   size_t peak = 0;
   for (size_t begun = 0, ended = 0; begun < begins.size(); ++begun) {
     while (ends[ended] <= begins[begun]) ++ended;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "lab/check/fabric_state.h"
-
 namespace suvi {
 namespace {
 
@@ -23,13 +21,15 @@ Duration GetTransferTime(const Flow& flow, Rate rate) {
 
 IdealTimeModel::IdealTimeModel(const Evidence& evidence)
     : topology_(evidence.topology),
+      intact_(topology_),
       links_(topology_.links),
       has_detours_(!evidence.fabric.faults.empty() || !evidence.fabric.drains.empty() ||
                    !evidence.fabric.remote_silences.empty() ||
                    evidence.fabric.topology_change_time != kOpenEnd),
       capacity_increase_(evidence.fabric.capacity_increase),
       host_racks_(ListHostRacks(topology_)),
-      paths_(topology_.addresses.rack_count()) {
+      paths_(topology_.addresses.rack_count()),
+      path_flags_(paths_.size()) {
   for (const FaultRecord& record : evidence.fabric.faults) {
     const Fault& fault = record.fault;
     if (!fault.is_link_fault()) continue;
@@ -93,11 +93,14 @@ Duration IdealTimeModel::GetCompletionTime(const Flow& flow) {
 }
 
 const IdealTimeModel::Path& IdealTimeModel::GetPath(RackId source, RackId destination) {
-  std::vector<Path>& paths = paths_[source];
-  if (!paths.empty()) return paths[destination];
+  std::call_once(path_flags_[source], [&] { paths_[source] = ComputePaths(source); });
+  return paths_[source][destination];
+}
 
-  const std::vector<uint16_t> distances = FabricState(topology_).ComputeDistances(source);
-  std::vector<std::optional<Path>> best_paths(distances.size());
+std::vector<IdealTimeModel::Path> IdealTimeModel::ComputePaths(RackId source) const {
+  const std::vector<uint16_t> distances =
+      has_detours_ ? std::vector<uint16_t>() : intact_.ComputeDistances(source);
+  std::vector<std::optional<Path>> best_paths(topology_.switches.size());
   best_paths[source] = Path();
   // A switch is queued again whenever its path improves.
   std::vector<SwitchId> queue = {source};
@@ -119,10 +122,12 @@ const IdealTimeModel::Path& IdealTimeModel::GetPath(RackId source, RackId destin
                               std::min(best.seconds_per_byte, path.seconds_per_byte)};
     }
   }
+  std::vector<Path> paths;
+  paths.reserve(paths_.size());
   for (size_t rack = 0; rack < paths_.size(); ++rack) {
     paths.push_back(best_paths[rack].value_or(Path()));
   }
-  return paths[destination];
+  return paths;
 }
 
 }  // namespace suvi

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <mutex>
 #include <vector>
 
-#include "lab/check/evidence.h"
+#include "lab/check/fabric_state.h"
 
 namespace suvi {
 
@@ -16,6 +17,7 @@ class IdealTimeModel {
   // From the flow's start until its last frame has left the source host.
   [[nodiscard]] Duration GetSendTime(const Flow& flow) const;
   // Adds the last frame's way to the destination and the completion notice's way back.
+  // Several threads may call it at once.
   Duration GetCompletionTime(const Flow& flow);
 
   // Whether the starting topology bounds what ended at `finish`, which is kNoTime if it never did.
@@ -35,8 +37,11 @@ class IdealTimeModel {
 
   // Returns the least delay and the least cost among the paths that traffic can take.
   const Path& GetPath(RackId source, RackId destination);
+  // The same for each destination.
+  [[nodiscard]] std::vector<Path> ComputePaths(RackId source) const;
 
   const Topology& topology_;
+  FabricState intact_;
   std::vector<TopologyLink> links_;
   // Traffic can have left the shortest paths.
   bool has_detours_;
@@ -48,6 +53,7 @@ class IdealTimeModel {
   std::vector<Rate> rack_rates_;
   // Indexed by source, then by destination; computed on first use.
   std::vector<std::vector<Path>> paths_;
+  std::vector<std::once_flag> path_flags_;
 };
 
 }  // namespace suvi

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "lab/workload/load_meter.h"
+#include "lab/workload/parallel_tasks.h"
 
 namespace suvi {
 namespace {
@@ -33,25 +34,27 @@ double SumBytesUntil(const ByteSeries& series, Duration end) {
 
 Duration ComputeOfferEnd(const Topology& topology, const FlowTable& flows,
                          const HostRecords& records) {
-  std::vector<std::pair<Duration, FlowIndex>> starts;
-  starts.reserve(flows.size());
-  for (FlowIndex index = 0; index < flows.size(); ++index) {
-    const Duration start = records.senders[index].scheduled_start;
-    if (start != kNoTime) starts.emplace_back(start, index);
-  }
-  std::ranges::sort(starts);
-  // When each host's link has carried the flows that started so far.
-  std::vector<Duration> idle_times(topology.addresses.host_count());
-  Duration end{};
-  for (const auto& [start, index] : starts) {
-    const Flow& flow = flows[index];
-    const Rate link_rate = GetHostLinkRate(topology, flow.source);
-    Duration& idle_time = idle_times[flow.source];
-    idle_time = std::max(idle_time, start) +
-                link_rate.GetTransferTime(static_cast<double>(flow.GetFrameBytes()));
-    end = std::max({end, idle_time, start + flow.GetSendOffset(flow.GetPacketCount() - 1)});
-  }
-  return end;
+  const auto host_flows = records.ListScheduledFlows(flows, topology.addresses.host_count());
+  std::vector<Duration> ends(host_flows.size());
+  RunInParallel(flows.size(), host_flows.size(), [&](size_t host) {
+    std::vector<std::pair<Duration, FlowIndex>> starts;
+    for (const FlowIndex index : host_flows[host]) {
+      starts.emplace_back(records.senders[index].scheduled_start, index);
+    }
+    std::ranges::sort(starts);
+    const Rate link_rate = GetHostLinkRate(topology, host);
+    // When the host's link has carried the flows that started so far.
+    Duration idle_time{};
+    Duration end{};
+    for (const auto& [start, index] : starts) {
+      const Flow& flow = flows[index];
+      idle_time = std::max(idle_time, start) +
+                  link_rate.GetTransferTime(static_cast<double>(flow.GetFrameBytes()));
+      end = std::max({end, idle_time, start + flow.GetSendOffset(flow.GetPacketCount() - 1)});
+    }
+    ends[host] = end;
+  });
+  return ends.empty() ? Duration::zero() : std::ranges::max(ends);
 }
 
 Duration GetOfferEnd(const Evidence& evidence) {

@@ -1,9 +1,7 @@
 #include "lab/check/result_files.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
-#include <fmt/compile.h>
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -15,77 +13,15 @@
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
-#include "base/text.h"
 #include "base/text_file.h"
 #include "lab/check/digests.h"
 #include "lab/check/evidence_json.h"
+#include "lab/check/flow_result_file.h"
 #include "lab/check/summary.h"
 #include "lab/workload/parallel_tasks.h"
-#include "management/csv/csv.h"
 
 namespace suvi {
 namespace {
-
-constexpr std::string_view kFlowsHeader =
-    "flow_id,start_s,finish_s,fct_s,ideal_fct_s,slowdown,src_host,dst_host,size_bytes,job,status,"
-    "first_send_s,last_send_s,sent_packets,delivered_s,dscp,class\n";
-constexpr auto kFlowStateNames =
-    std::to_array<std::string_view>({"not_started", "interrupted", "completed", "incomplete"});
-
-// Appends seconds with nanosecond precision, or nothing for kNoTime, and then a comma.
-void AppendTime(Duration time, fmt::memory_buffer& row) {
-  constexpr int64_t kBillion = 1'000'000'000;
-  if (time >= Duration::zero()) {
-    fmt::format_to(fmt::appender(row), FMT_COMPILE("{}.{:09}"), time.count() / kBillion,
-                   time.count() % kBillion);
-  }
-  row.push_back(',');
-}
-
-void AppendRow(const FlowResult& result, const FlowTable& flows, fmt::memory_buffer& row) {
-  const Flow& flow = flows[result.index];
-  const Duration time = result.is_completed() ? result.GetCompletionTime() : kNoTime;
-  row.append(EscapeCsvField(flows.GetId(result.index)));
-  row.push_back(',');
-  for (const Duration value : {result.start, result.finish, time, result.ideal_time}) {
-    AppendTime(value, row);
-  }
-  if (result.is_completed()) {
-    const int64_t thousandths = std::llround(1e3 * ToSeconds(time) / ToSeconds(result.ideal_time));
-    fmt::format_to(fmt::appender(row), FMT_COMPILE("{}.{:03}"), thousandths / 1000,
-                   thousandths % 1000);
-  }
-  fmt::format_to(fmt::appender(row), FMT_COMPILE(",{},{},{},{},{},"), flow.source, flow.destination,
-                 flow.size_bytes,
-                 flow.job == kNoJob ? "" : EscapeCsvField(flows.job_names()[flow.job]),
-                 kFlowStateNames[static_cast<size_t>(result.state)]);
-  AppendTime(result.first_send, row);
-  AppendTime(result.last_send, row);
-  fmt::format_to(fmt::appender(row), FMT_COMPILE("{},"), result.sent_packets);
-  AppendTime(result.delivery, row);
-  fmt::format_to(fmt::appender(row), FMT_COMPILE("{},{}\n"), result.dscp,
-                 kTrafficClassNames[result.traffic_class]);
-}
-
-void WriteFlows(const RunResult& result, const FlowTable& flows, std::ostream& file) {
-  constexpr size_t kChunkRowCount = 8192;
-  constexpr size_t kChunkCount = 8;
-  constexpr size_t kColumnCount = std::ranges::count(kFlowsHeader, ',') + 1;
-  file << kFlowsHeader;
-  std::array<fmt::memory_buffer, kChunkCount> chunks;
-  for (std::span rows = result.flows; !rows.empty();) {
-    const size_t row_count = std::min(rows.size(), kChunkCount * kChunkRowCount);
-    RunInParallel(row_count * kColumnCount, kChunkCount, [&](size_t chunk) {
-      chunks[chunk].clear();
-      const size_t end = std::min((chunk + 1) * kChunkRowCount, row_count);
-      for (size_t row = chunk * kChunkRowCount; row < end; ++row) {
-        AppendRow(rows[row], flows, chunks[chunk]);
-      }
-    });
-    for (const fmt::memory_buffer& chunk : chunks) file.write(chunk.data(), std::ssize(chunk));
-    rows = rows.subspan(row_count);
-  }
-}
 
 void WriteFile(const std::filesystem::path& path, const std::function<void(std::ostream&)>& write) {
   std::ofstream file(path, std::ios::binary);
@@ -94,78 +30,6 @@ void WriteFile(const std::filesystem::path& path, const std::function<void(std::
   if (!file) {
     throw OperationError(fmt::format("cannot write {}: {}", path.string(), strerror(errno)));
   }
-}
-
-// Returns whether fct_s and status agree with the columns that they are derived from.
-bool ReadFlows(const std::filesystem::path& path, RunResult& result) {
-  enum Column : uint8_t {
-    kId,
-    kSource,
-    kDestination,
-    kSize,
-    kSentPackets,
-    kIdeal,
-    kStart,
-    kFinish,
-    kFirstSend,
-    kLastSend,
-    kCompletionTime,
-    kStatus,
-    kJob,
-    kDelivery,
-    kDscp,
-    kClass
-  };
-  constexpr auto kColumns = std::to_array<CsvColumn>({{"flow_id", true},
-                                                      {"src_host", true},
-                                                      {"dst_host", true},
-                                                      {"size_bytes", true},
-                                                      {"sent_packets", true},
-                                                      {"ideal_fct_s", true},
-                                                      {"start_s"},
-                                                      {"finish_s"},
-                                                      {"first_send_s"},
-                                                      {"last_send_s"},
-                                                      {"fct_s"},
-                                                      {"status"},
-                                                      {"job"},
-                                                      {"delivered_s"},
-                                                      {"dscp"},
-                                                      {"class"}});
-  const size_t last_host = result.evidence.topology.addresses.host_count() - 1;
-  absl::flat_hash_map<std::string_view, JobIndex> jobs;
-  for (const JobResult& job : result.jobs) jobs.try_emplace(job.name, &job - result.jobs.data());
-  bool is_consistent = true;
-  ParseCsv(ReadTextFile(path, SIZE_MAX), path.string(), kColumns, [&](const CsvRow& row) {
-    const auto get_time = [&](Column column) {
-      return row.HasValue(column) ? row.GetDuration(column) : kNoTime;
-    };
-    const auto get_host = [&](Column column) -> HostIndex {
-      return row.GetInteger(column, 0, last_host);
-    };
-    result.flows.push_back({static_cast<FlowIndex>(result.flows.size()),
-                            static_cast<uint32_t>(row.GetInteger(kSentPackets, 0, UINT32_MAX)),
-                            row.GetInteger(kSize), get_time(kStart), get_time(kFinish),
-                            get_time(kIdeal), get_time(kFirstSend), get_time(kLastSend),
-                            get_host(kSource), get_host(kDestination)});
-    result.flow_ids.append(row.GetText(kId)).push_back('\0');
-    FlowResult& flow = result.flows.back();
-    if (const auto job = jobs.find(row.GetText(kJob)); job != jobs.end()) flow.job = job->second;
-    flow.delivery = get_time(kDelivery);
-    if (row.HasValue(kDscp)) flow.dscp = row.GetInteger(kDscp, 0, kDscpCount - 1);
-    if (row.HasValue(kClass)) {
-      const auto* name = std::ranges::find(kTrafficClassNames, row.GetText(kClass));
-      if (name == kTrafficClassNames.end()) {
-        throw InputError(fmt::format("class is {}; expected one of {}", Quote(row.GetText(kClass)),
-                                     fmt::join(kTrafficClassNames, ", ")));
-      }
-      flow.traffic_class = name - kTrafficClassNames.begin();
-    }
-    is_consistent &=
-        get_time(kCompletionTime) == (flow.is_completed() ? flow.GetCompletionTime() : kNoTime) &&
-        (row.GetText(kStatus) == "completed") == flow.is_completed();
-  });
-  return is_consistent;
 }
 
 // Evidence without a digest leaves the mean completion time in summary.json to compare with.
@@ -251,7 +115,7 @@ void WriteRunResult(const RunResult& result, const FlowTable& flows,
     std::error_code error;
     std::filesystem::remove_all(staging_directory, error);
   };
-  const auto write_flows = [&](std::ostream& file) { WriteFlows(result, flows, file); };
+  const auto write_flows = [&](std::ostream& file) { WriteFlowResults(result, flows, file); };
   const auto write_evidence = [&](std::ostream& file) { WriteEvidenceJson(result, file); };
   RunInParallel(flows.size(),
                 {[&] { WriteFile(staging_directory / kFlowsFileName, write_flows); },
@@ -287,15 +151,16 @@ void WriteSummary(const RunResult& result, const std::filesystem::path& path) {
 
 RunResult ReadRunResult(const std::filesystem::path& directory) {
   const std::filesystem::path path = FindResultFile(directory, kEvidenceFileName);
-  const std::string text = ReadTextFile(path);
   RunResult result;
-  try {
-    result = ParseEvidenceJson(text);
-  } catch (const InputError& error) {
-    throw InputError(fmt::format("{}: {}", path.string(), error.what()));
-  }
+  VisitTextFile(path, SIZE_MAX, [&](std::string_view text) {
+    try {
+      result = ParseEvidenceJson(text);
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("{}: {}", path.string(), error.what()));
+    }
+  });
   const std::filesystem::path flow_path = FindResultFile(directory, kFlowsFileName);
-  const bool is_consistent = ReadFlows(flow_path, result);
+  const bool is_consistent = ReadFlowResults(flow_path, result);
   if (const uint64_t count = result.evidence.hosts.flow_count;
       count != 0 && count != result.flows.size()) {
     throw InputError(

@@ -47,19 +47,31 @@ std::vector<FlowResult> EvaluateFlows(const Evidence& evidence, const FlowTable&
   const std::vector<RackId> racks = ListHostRacks(topology);
   const std::vector<bool> is_local = ListCoveredSwitches(topology, evidence.fabric);
   IdealTimeModel model(evidence);
-  std::vector<FlowResult> results;
-  if (evidence.is_complete()) results.reserve(flows.size());
+  std::vector<FlowIndex> indexes;
+  indexes.reserve(flows.size());
   for (FlowIndex index = 0; index < flows.size(); ++index) {
-    const Flow& flow = flows[index];
-    const SenderRecord& sender = senders[index];
-    if (!is_local[racks[flow.source]]) continue;
-    const Duration ideal_time = model.IsTopologyValid(sender.finish) ? model.GetCompletionTime(flow)
-                                                                     : model.GetHostLinkTime(flow);
-    results.push_back({index, sender.sent_packets, flow.size_bytes, sender.scheduled_start,
-                       sender.finish, ideal_time, sender.first_send, sender.last_send, flow.source,
-                       flow.destination, sender.state, flow.dscp, sender.traffic_class, flow.job,
-                       sender.delivery});
+    if (is_local[racks[flows[index].source]]) indexes.push_back(index);
   }
+  std::vector<FlowResult> results;
+  ReserveInParallel(results, indexes.size());
+  results.resize(indexes.size());
+  RunOnRanges(results.size(), [&](size_t begin, size_t end) {
+    for (size_t row = begin; row < end; ++row) {
+      const Flow& flow = flows[indexes[row]];
+      const SenderRecord& sender = senders[indexes[row]];
+      const Duration ideal_time = model.IsTopologyValid(sender.finish)
+                                      ? model.GetCompletionTime(flow)
+                                      : model.GetHostLinkTime(flow);
+      results[row] = {indexes[row],         sender.sent_packets,
+                      flow.size_bytes,      sender.scheduled_start,
+                      sender.finish,        ideal_time,
+                      sender.first_send,    sender.last_send,
+                      flow.source,          flow.destination,
+                      sender.state,         flow.dscp,
+                      sender.traffic_class, flow.job,
+                      sender.delivery};
+    }
+  });
   return results;
 }
 
@@ -157,17 +169,23 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, HostReco
   // Memory peaks here, so each table of `records` is freed after its last use.
   records.receivers = std::vector<ReceiverRecord>();
   result.flows = EvaluateFlows(evidence, flows, std::exchange(records.senders, {}));
+  hosts.flow_count = result.flows.size();
+  uint64_t row_digest = 0;
+  uint64_t flow_digest = 0;
   const auto copy_flow_ids = [&] {
     for (const FlowResult& flow : result.flows) {
       result.flow_ids.append(flows.GetId(flow.index)).push_back('\0');
     }
-    hosts.row_digest = ComputeRowDigest(result.flows, result.flow_ids);
+    row_digest = ComputeRowDigest(result.flows, result.flow_ids);
   };
-  RunInParallel(flows.size(), {copy_flow_ids,
-                               [&] { hosts.flow_digest = ComputeFlowResultDigest(result.flows); }});
-  hosts.flow_count = result.flows.size();
-  CountWipedFlows(result.flows, evidence);
-  result.Evaluate();
+  const auto judge_run = [&] {
+    CountWipedFlows(result.flows, evidence);
+    result.Evaluate();
+  };
+  RunInParallel(flows.size(), {judge_run, copy_flow_ids,
+                               [&] { flow_digest = ComputeFlowResultDigest(result.flows); }});
+  hosts.row_digest = row_digest;
+  hosts.flow_digest = flow_digest;
   return result;
 }
 

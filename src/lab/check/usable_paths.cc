@@ -1,6 +1,7 @@
 #include "lab/check/usable_paths.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 #include <utility>
 
@@ -92,6 +93,7 @@ UsablePaths::UsablePaths(const Evidence& evidence, std::span<const WireInterval>
     : intact_(evidence.topology),
       is_usable_(evidence.topology.links.size(), true),
       capacities_(is_usable_.size()),
+      edges_(evidence.topology.switches.size()),
       distances_(evidence.topology.addresses.rack_count()) {
   FabricState state = intact_;
   Duration time = interval.begin;
@@ -122,31 +124,82 @@ UsablePaths::UsablePaths(const Evidence& evidence, std::span<const WireInterval>
     lengths[link] += end - begin;
     is_usable_[link] = 4 * lengths[link] <= interval.end - interval.begin;
   }
+  for (WireIndex wire = 0; wire < 2 * is_usable_.size(); ++wire) {
+    if (!IsUsable(wire)) continue;
+    edges_[GetSender(evidence.topology, wire)].push_back(
+        {wire, GetReceiver(evidence.topology, wire)});
+  }
+}
+
+std::vector<UsablePaths::Level> UsablePaths::SearchGroup(size_t first_source) const {
+  std::vector<SourceMask> reached(edges_.size());
+  std::vector<SourceMask> added(edges_.size());
+  Level level;
+  for (size_t id = first_source; id < std::min(first_source + kGroupSize, distances_.size());
+       ++id) {
+    level.emplace_back(id, reached[id] = SourceMask{1} << (id - first_source));
+  }
+  std::vector<Level> levels;
+  while (!level.empty()) {
+    for (const auto& [id, sources] : levels.emplace_back(std::exchange(level, {}))) {
+      for (const Edge& edge : edges_[id]) {
+        const SourceMask new_sources = sources & ~reached[edge.receiver];
+        if (new_sources == 0) continue;
+        if (added[edge.receiver] == 0) level.emplace_back(edge.receiver, 0);
+        added[edge.receiver] |= new_sources;
+        reached[edge.receiver] |= new_sources;
+      }
+    }
+    for (auto& [id, sources] : level) sources = std::exchange(added[id], 0);
+  }
+  return levels;
 }
 
 const std::vector<uint16_t>& UsablePaths::GetDistances(RackId source) {
-  std::vector<uint16_t>& distances = distances_[source];
-  if (distances.empty()) distances = ComputeDistances(source, [](WireIndex) { return true; });
-  return distances;
+  if (!distances_[source].empty()) return distances_[source];
+  const size_t first_source = source / kGroupSize * kGroupSize;
+  for (size_t id = first_source; id < std::min(first_source + kGroupSize, distances_.size());
+       ++id) {
+    distances_[id].assign(edges_.size(), FabricState::kUnreachable);
+  }
+  const std::vector<Level> levels = SearchGroup(first_source);
+  for (size_t distance = 0; distance < levels.size(); ++distance) {
+    for (auto [id, sources] : levels[distance]) {
+      for (; sources != 0; sources &= sources - 1) {
+        distances_[first_source + std::countr_zero(sources)][id] = distance;
+      }
+    }
+  }
+  return distances_[source];
 }
 
-void UsablePaths::MarkShortestPaths(RackId source, std::span<const RackId> destinations,
-                                    std::vector<bool>& is_marked) {
-  if (destinations.empty()) return;
-  const Topology& topology = intact_.topology();
-  const std::vector<uint16_t>& distances = GetDistances(source);
-  std::vector<bool> is_visited(distances.size());
-  std::vector<SwitchId> stack(destinations.begin(), destinations.end());
-  while (!stack.empty()) {
-    const SwitchId id = stack.back();
-    stack.pop_back();
-    for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
-      const WireIndex wire = GetWire(topology, id, port) ^ 1;
-      const SwitchId sender = GetSender(topology, wire);
-      if (!is_usable_[wire / 2] || distances[sender] + 1 != distances[id]) continue;
-      is_marked[wire] = true;
-      if (!is_visited[sender]) stack.push_back(sender);
-      is_visited[sender] = true;
+void UsablePaths::MarkShortestPaths(std::span<const std::vector<RackId>> destinations,
+                                    std::vector<bool>& is_marked) const {
+  for (size_t first_source = 0; first_source < destinations.size(); first_source += kGroupSize) {
+    // By switch: the sources with a path that ends at it or passes it.
+    std::vector<SourceMask> path_sources(edges_.size());
+    for (size_t id = first_source; id < std::min(first_source + kGroupSize, destinations.size());
+         ++id) {
+      for (const RackId rack : destinations[id]) {
+        path_sources[rack] |= SourceMask{1} << (id - first_source);
+      }
+    }
+    if (std::ranges::none_of(path_sources, std::identity())) continue;
+    const std::vector<Level> levels = SearchGroup(first_source);
+    // The part of `path_sources` from which a switch has the next greater distance.
+    std::vector<SourceMask> next_sources(edges_.size());
+    for (size_t distance = levels.size() - 1; distance > 0; --distance) {
+      for (const auto& [id, sources] : levels[distance])
+        next_sources[id] = path_sources[id] & sources;
+      for (const auto& [id, sources] : levels[distance - 1]) {
+        for (const Edge& edge : edges_[id]) {
+          const SourceMask crossing_sources = sources & next_sources[edge.receiver];
+          if (crossing_sources == 0) continue;
+          is_marked[edge.wire] = true;
+          path_sources[id] |= crossing_sources;
+        }
+      }
+      for (const auto& [id, sources] : levels[distance]) next_sources[id] = 0;
     }
   }
 }

@@ -34,15 +34,30 @@ class UsablePaths {
     return intact_.ComputeDistances(
         source, [&](WireIndex wire) { return is_usable_[wire / 2] && is_allowed(wire); });
   }
-  // Sets `is_marked` for each wire on a shortest path from `source` to one of `destinations`.
-  void MarkShortestPaths(RackId source, std::span<const RackId> destinations,
-                         std::vector<bool>& is_marked);
+  // Sets `is_marked` for each wire on a shortest path from a rack to one of its `destinations`.
+  void MarkShortestPaths(std::span<const std::vector<RackId>> destinations,
+                         std::vector<bool>& is_marked) const;
 
  private:
+  // One search serves a group of consecutive racks, each of which is a bit of a mask.
+  using SourceMask = uint64_t;
+  static constexpr size_t kGroupSize = 64;
+  // The switches at one distance, with the sources from which they have it.
+  using Level = std::vector<std::pair<SwitchId, SourceMask>>;
+  struct Edge {
+    WireIndex wire;
+    SwitchId receiver;
+  };
+
+  // Returns the levels by distance, for the group that begins at `first_source`.
+  [[nodiscard]] std::vector<Level> SearchGroup(size_t first_source) const;
+
   FabricState intact_;
   // Indexed like Topology::links.
   std::vector<bool> is_usable_;
   std::vector<double> capacities_;
+  // The usable wires, by their sender.
+  std::vector<std::vector<Edge>> edges_;
   // Indexed by the source; empty until needed.
   std::vector<std::vector<uint16_t>> distances_;
 };

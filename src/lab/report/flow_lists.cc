@@ -13,15 +13,21 @@ constexpr size_t kMaxChainLength = 64;
 template <typename Element, typename Getter>
 std::vector<size_t> SelectLowest(const std::vector<Element>& elements, size_t count,
                                  Getter find_key) {
+  // A heap, with the highest key first.
   std::vector<std::pair<double, size_t>> entries;
   for (size_t index = 0; index < elements.size(); ++index) {
-    if (const std::optional<double> key = find_key(elements[index])) {
-      entries.emplace_back(*key, index);
-    }
+    const std::optional<double> key = find_key(elements[index]);
+    if (!key || (entries.size() == count && *key >= entries.front().first)) continue;
+    entries.emplace_back(*key, index);
+    std::ranges::push_heap(entries);
+    if (entries.size() <= count) continue;
+    std::ranges::pop_heap(entries);
+    entries.pop_back();
   }
-  std::vector<size_t> indexes(std::min(count, entries.size()));
-  std::ranges::partial_sort(entries, entries.begin() + std::ssize(indexes));
-  for (size_t rank = 0; rank < indexes.size(); ++rank) indexes[rank] = entries[rank].second;
+  std::ranges::sort_heap(entries);
+  std::vector<size_t> indexes;
+  indexes.reserve(entries.size());
+  for (const auto& [key, index] : entries) indexes.push_back(index);
   return indexes;
 }
 
@@ -42,12 +48,12 @@ std::map<size_t, std::string_view> FindIds(std::string_view flow_ids,
 // that ended last before its start, and so on.
 void ReduceToChain(std::span<const FlowResult> flows, bool has_stages,
                    std::vector<size_t>& indexes) {
-  std::ranges::stable_sort(indexes, std::greater(),
-                           [&](size_t index) { return flows[index].finish; });
+  const auto get_finish = [&](size_t index) { return flows[index].finish; };
+  if (!has_stages && !indexes.empty()) indexes = {std::ranges::max(indexes, {}, get_finish)};
+  std::ranges::stable_sort(indexes, std::greater(), get_finish);
   std::vector<size_t> chain;
   for (const size_t index : indexes) {
-    if (chain.empty() || (has_stages && flows[index].finish <= flows[chain.back()].start))
-      chain.push_back(index);
+    if (chain.empty() || flows[index].finish <= flows[chain.back()].start) chain.push_back(index);
   }
   std::ranges::stable_sort(chain, std::greater(), [&](size_t index) {
     return flows[index].GetCompletionTime() - flows[index].ideal_time;

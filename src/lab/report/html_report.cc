@@ -16,6 +16,7 @@
 #include "lab/report/heat_map.h"
 #include "lab/report/report.h"
 #include "lab/report/run_setup.h"
+#include "lab/workload/parallel_tasks.h"
 
 namespace suvi {
 namespace {
@@ -48,7 +49,7 @@ Json BuildDistribution(std::span<const FlowResult> flows, Predicate is_included)
     ++flow_count;
     if (flow.is_completed()) times.push_back(ToSeconds(flow.GetCompletionTime()));
   }
-  std::ranges::sort(times);
+  SortInParallel(times);
   Json points = Json::array();
   for (size_t rank = 0; rank < times.size();) {
     points.push_back({times[rank], 100.0 * static_cast<double>(rank + 1) / flow_count});
