@@ -167,6 +167,15 @@ def test_a_light_run_is_not_flagged(start_fabric):
     assert not summary["cpu_limited"]
 
 
+def test_a_run_has_more_hosts_than_its_descriptor_limit(start_fabric):
+    fabric = start_fabric(tors_per_pod=4, hosts_per_rack=64)
+    flows = generate_flows(fabric, "permutation", "--size=1000")
+    fabric.run("run", "--flows", flows, "--output-dir", fabric.directory / "result",
+               prefix=["prlimit", "--nofile=400"])
+    summary = json.loads((fabric.directory / "result/summary.json").read_text())
+    assert summary["flows"]["completed"] == 512
+
+
 def test_a_run_names_the_descriptor_limit_that_it_needs(start_fabric):
     fabric = start_fabric(hosts_per_rack=16)
     result = fabric.run("run", "--flows", generate_flows(fabric, "incast"), "--output-dir",

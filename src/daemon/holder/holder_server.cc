@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "daemon/daemon_interface.h"
+#include "daemon/io/descriptor_table.h"
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {
@@ -100,12 +101,6 @@ class EntryTable {
   // Those from before the current source, which has yet to repeat them.
   std::set<uint64_t> unconfirmed_ids_;
 };
-
-// Leaves the calling thread with a descriptor table that has only the standard streams. Unlike
-// unshare(2), the usual seccomp filters of containers allow it.
-void CreateDescriptorTable() {
-  CheckSystemCall(close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE), "close_range");
-}
 
 void LimitThreadMemory() {
   mallopt(M_ARENA_MAX, 1);

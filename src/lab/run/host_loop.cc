@@ -1,5 +1,6 @@
 #include "lab/run/host_loop.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
@@ -40,6 +41,8 @@ void HostLoop::Wake() {
 }
 
 void HostLoop::Run(const std::stop_token& stop_token) {
+  // The connections' descriptors are valid only in this thread.
+  const absl::Cleanup close_connections = [this] { connections_.clear(); };
   // The default slack of 50 us is as long as the shortest batch interval.
   prctl(PR_SET_TIMERSLACK, 1000);
   // A wake-up then preempts no switch, which doubles the goodput of overloaded cores; see

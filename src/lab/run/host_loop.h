@@ -19,10 +19,12 @@ class HostLoop {
 
   // Call before Run.
   void AddConnection(HostConnection connection, Rate link_rate);
-  // Returns after a stop request, with the connections closed.
+  // Returns after a stop request. Even if it throws, the connections are closed.
   void Run(const std::stop_token& stop_token);
 
   // These are thread-safe.
+  // The only descriptor that Wake uses.
+  [[nodiscard]] int wake_descriptor() const { return wake_event_.get(); }
   // Makes the loop read its hosts' deadlines again.
   void Wake();
   [[nodiscard]] uint64_t sent_count() const { return sent_count_.Get(); }

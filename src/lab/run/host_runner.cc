@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/system_time.h"
+#include "daemon/io/descriptor_table.h"
 #include "daemon/io/tap_device.h"
 #include "lab/workload/load_meter.h"
 #include "management/launch/machine.h"
@@ -60,7 +61,10 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
   const size_t thread_count = ChooseThreadCount(topology, hosts);
   const size_t separate_class_count =
       hosts.empty() ? 0 : std::popcount(session_.FindHost(hosts.front())->GetSeparateClasses());
-  RaiseDescriptorLimit(hosts.size() * (1 + separate_class_count) + thread_count +
+  // Each thread has its own descriptor table. Its last rack can exceed its share of the hosts.
+  const size_t max_host_count =
+      std::min(hosts.size(), hosts.size() / std::max<size_t>(thread_count, 1) + kMaxHostsPerRack);
+  RaiseDescriptorLimit(max_host_count * (1 + separate_class_count) + thread_count +
                        kSpareDescriptorCount);
 
   const SendPhases phases(ComputeTopTier(topology), ResolveSendGroupCount(topology),
@@ -109,8 +113,14 @@ TrafficOptions HostRunner::MakeTrafficOptions(const Fabric& fabric, uint64_t run
 
 void HostRunner::Start(TimePoint start_time) {
   session_.SetStartTime(start_time);
+  const auto wake_descriptors = std::make_shared<std::vector<int>>();
+  for (const auto& loop : loops_) wake_descriptors->push_back(loop->wake_descriptor());
+  std::ranges::sort(*wake_descriptors);
   for (const std::unique_ptr<HostLoop>& loop : loops_) {
-    threads_.Start([&loop](const std::stop_token& stop_token) { loop->Run(stop_token); });
+    threads_.Start([&loop, wake_descriptors](const std::stop_token& stop_token) {
+      CreateDescriptorTable(*wake_descriptors);
+      loop->Run(stop_token);
+    });
   }
 }
 
