@@ -95,11 +95,15 @@ void SharedState::Reconfigure(const SwitchConfig& config) const {
       sources[port] = CopyPort(*previous_port);
     }
   }
+  const size_t rack_count = std::max<size_t>(header_->rack_count, config.addresses.rack_count());
+  const bool is_new = header_->rack_count == 0;
   header_->max_port_count = std::max<size_t>(header_->max_port_count, config.ports.size());
-  header_->rack_count = std::max<size_t>(header_->rack_count, config.addresses.rack_count());
+  // New memory is zero, and WritePort would touch all its pages.
+  if (!is_new) header_->rack_count = rack_count;
   for (size_t port = 0; port < sources.size(); ++port) {
     if (sources[port]) WritePort(port, config.ports[port], *sources[port]);
   }
+  header_->rack_count = rack_count;
   header_->port_count = config.ports.size();
   ForgetRemovedLinks();
   for (size_t port = sources.size(); const PortState& removed : removed_links) {

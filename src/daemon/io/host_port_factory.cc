@@ -74,14 +74,15 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
     ReleaseNamespaceName(*record);
     RemoveTapRecord(".", host);
     record.reset();
-  } else if (is_start && std::filesystem::exists(socket_name)) {
+  } else if (record && is_start) {
     // As in a handover, the port stays a stream port: no `suvi netns add` has finished.
-    if (record && !record->namespace_name.empty()) record.reset();
-  } else if (!record && is_start) {
+    if (!record->namespace_name.empty() && std::filesystem::exists(socket_name)) record.reset();
+  } else if (is_start) {
     // No switch is spawned during a removal, so a command that still runs has seen this process,
     // and will ask it for a reload.
     record = ReadHiddenTapRecord(".", host);
-    if (record && FindRecordedDevice(*record).index == 0) record.reset();
+    if (record && (std::filesystem::exists(socket_name) || FindRecordedDevice(*record).index == 0))
+      record.reset();
   }
   // A command has changed the port's kind while the ToR was dead.
   if (is_recovered && inherited_state.is_tap != record.has_value()) inherited_state = {};

@@ -22,9 +22,12 @@ constexpr size_t kMaxGrowthSize = 64 << 10;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 
 MemoryMap MapInputFile(const std::filesystem::path& path, size_t max_size) {
+  const size_t min_size = std::min(kMinFileSize, max_size);
+  MemoryMap::GrowFile(path, min_size);
   // A copy of the file may have holes.
-  const size_t size = std::filesystem::exists(path) ? std::filesystem::file_size(path) : 0;
-  MemoryMap::GrowFile(path, std::max(size, std::min(kMinFileSize, max_size)));
+  if (const size_t size = std::filesystem::file_size(path); size > min_size) {
+    MemoryMap::GrowFile(path, size);
+  }
   return MemoryMap::OpenFile(path, max_size);
 }
 

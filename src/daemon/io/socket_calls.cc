@@ -24,9 +24,13 @@ FileDescriptor BindUnixSocket(int type, const std::string& path) {
   FileDescriptor result(
       CheckSystemCall(socket(AF_UNIX, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
   const sockaddr_un address = MakeUnixAddress(path);
+  const auto bind_path = [&] {
+    return bind(result.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+  };
+  // Each of the two calls takes the directory's lock, which all switches of a start need.
+  if (bind_path() == 0) return result;
   unlink(path.c_str());
-  CheckSystemCall(bind(result.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
-                  ("bind " + path).c_str());
+  CheckSystemCall(bind_path(), ("bind " + path).c_str());
   return result;
 }
 

@@ -14,6 +14,7 @@ namespace suvi {
 namespace {
 
 constexpr const char* kRecordExtension = ".tap";
+constexpr const char* kNoRecordsFileName = "fabric.no-taps";
 
 std::filesystem::path GetRecordPath(const std::filesystem::path& run_directory, HostIndex host) {
   return run_directory / fmt::format("h{}{}", host, kRecordExtension);
@@ -24,7 +25,20 @@ std::filesystem::path GetHiddenRecordPath(const std::filesystem::path& run_direc
   return run_directory / fmt::format("h{}.hidden{}", host, kRecordExtension);
 }
 
+bool HasNoRecords(const std::filesystem::path& run_directory) {
+  std::error_code error;
+  return std::filesystem::exists(run_directory / kNoRecordsFileName, error);
+}
+
 }  // namespace
+
+void MarkNoTapRecords(const std::filesystem::path& run_directory) {
+  std::ofstream(run_directory / kNoRecordsFileName).flush();
+}
+
+void ClearNoTapRecords(const std::filesystem::path& run_directory) {
+  std::filesystem::remove(run_directory / kNoRecordsFileName);
+}
 
 std::optional<TapRecord> ReadTapRecordFile(const std::filesystem::path& path) {
   if (path.extension() != kRecordExtension) return std::nullopt;
@@ -39,6 +53,7 @@ std::optional<TapRecord> ReadTapRecordFile(const std::filesystem::path& path) {
 }
 
 std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
+  if (HasNoRecords(run_directory)) return std::nullopt;
   return ReadTapRecordFile(GetRecordPath(run_directory, host));
 }
 
@@ -55,6 +70,7 @@ std::map<HostIndex, TapRecord> ListTapRecords(const std::filesystem::path& run_d
 
 void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
                     const TapRecord& record) {
+  ClearNoTapRecords(run_directory);
   const std::filesystem::path path = GetRecordPath(run_directory, host);
   // A switch that starts meanwhile must not read half a record.
   const std::filesystem::path new_path = path.string() + ".new";
@@ -90,6 +106,7 @@ bool HasHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex ho
 
 std::optional<TapRecord> ReadHiddenTapRecord(const std::filesystem::path& run_directory,
                                              HostIndex host) {
+  if (HasNoRecords(run_directory)) return std::nullopt;
   return ReadTapRecordFile(GetHiddenRecordPath(run_directory, host));
 }
 

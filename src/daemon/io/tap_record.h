@@ -66,4 +66,9 @@ void RemoveHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex
 // Returns a value for TapRecord::creation_id.
 uint64_t DrawCreationId();
 
+// For a new directory. Until ClearNoTapRecords or WriteTapRecord, no read then looks up a missing
+// name, which takes the directory's lock on a tmpfs; see journal/fabric-start.md.
+void MarkNoTapRecords(const std::filesystem::path& run_directory);
+void ClearNoTapRecords(const std::filesystem::path& run_directory);
+
 }  // namespace suvi

@@ -31,12 +31,29 @@ namespace fs = std::filesystem;
 // No switch's file has this extension.
 constexpr const char* kPreviousManifestFileName = "fabric.previous";
 
+// Allocates the whole file, but touches only the pages that are not zero.
+void WriteAllocatedFile(const fs::path& path, Bytes content) {
+  static constexpr std::array<uint8_t, 4096> kZeroPage{};
+  fs::remove(path);
+  MemoryMap::GrowFile(path, content.size());
+  const FileDescriptor file(
+      CheckSystemCall(open(path.c_str(), O_WRONLY | O_CLOEXEC), path.c_str()));
+  for (size_t offset = 0; offset < content.size(); offset += kZeroPage.size()) {
+    const size_t size = std::min(kZeroPage.size(), content.size() - offset);
+    if (std::memcmp(&content[offset], kZeroPage.data(), size) == 0) continue;
+    const ssize_t result = pwrite(file.get(), &content[offset], size, static_cast<off_t>(offset));
+    CheckSystemCall(std::cmp_equal(result, size) ? 0 : -1, path.c_str());
+  }
+}
+
 void CreateSwitchFiles(const fs::path& directory, const SwitchConfig& config,
                        TopologyRevision revision) {
   WriteTextFile(directory / GetConfigFileName(config.name), FormatSwitchConfigJson(config));
-  const auto map = MemoryMap::CreateFile(directory / GetStateFileName(config.name),
-                                         SharedState::GetSize(config));
-  SharedState::Initialize(map.bytes(), config).counters().topology_revision.Configure(revision);
+  // The threads of a start would take turns to map and unmap their files.
+  thread_local std::vector<uint8_t> state;
+  state.assign(SharedState::GetSize(config), 0);
+  SharedState::Initialize(state, config).counters().topology_revision.Configure(revision);
+  WriteAllocatedFile(directory / GetStateFileName(config.name), state);
 }
 
 // The manifest appears last and whole, so Open never sees a partial fabric.

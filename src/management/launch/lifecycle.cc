@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <map>
 #include <thread>
 
 #include "base/errors.h"
@@ -145,11 +146,28 @@ FileDescriptor LockGraphFile(const fs::path& directory) {
   return file;
 }
 
-void SpawnSwitches(const Fabric& fabric, const StartOptions& options) {
-  const std::vector<SwitchId>& switches = fabric.local_switches();
+// Returns the local switches in an order that visits their `cpus` in turn.
+std::vector<SwitchId> InterleaveByCpu(const Fabric& fabric,
+                                      const std::vector<std::vector<int>>& cpus) {
+  std::map<int, size_t> cpu_counts;
+  std::vector<size_t> ranks(fabric.topology().switches.size());
+  std::vector<SwitchId> switches = fabric.local_switches();
+  for (size_t index = 0; index < switches.size(); ++index) {
+    ranks[switches[index]] = cpu_counts[cpus[index].front()]++;
+  }
+  std::ranges::stable_sort(switches, {}, [&](SwitchId id) { return ranks[id]; });
+  return switches;
+}
+
+void SpawnSwitches(const Fabric& fabric, const std::vector<SwitchId>& switches,
+                   const StartOptions& options) {
+  // Switches that open their sockets at once. A longer queue for the directory's lock makes each
+  // of them sleep for it; see journal/fabric-start.md.
+  constexpr size_t kMaxStartingCount = 64;
   RunOnThreads(
-      CountStartThreads(switches.size()), switches.size(),
+      std::min(CountStartThreads(switches.size()), kMaxStartingCount), switches.size(),
       [&](size_t index) {
+        if (index >= kMaxStartingCount) WaitForSocket(fabric, switches[index - kMaxStartingCount]);
         fabric.GetProcess(switches[index]).Spawn(fabric.MakeSpawnOptions(switches[index]));
       },
       [&](size_t index) {
@@ -214,6 +232,7 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
     std::ranges::for_each(configs, RequireFreeEndpoint);
     if (IsOverflowPath(directory)) WriteTextFile(directory / kReserveFileName, "");
     RecordInstallation(directory);
+    MarkNoTapRecords(directory);
     CreateHolders(directory);
     // Packed switches share this session, and their replacements inherit it from the launcher.
     Launcher(directory).Start(!ArePacked(switches.size(), ListAllowedCpus().size()));
@@ -225,9 +244,10 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
     WaitForHolders(directory);
     if (options.on_created) options.on_created(directory);
     FileDescriptor barrier = LockGraphFile(directory);
-    SpawnSwitches(fabric, options);
+    SpawnSwitches(fabric, InterleaveByCpu(fabric, cpus), options);
     lock.Release();
     WaitForSockets(fabric, options);
+    ClearNoTapRecords(directory);
     barrier = {};
     WaitUntilReady(fabric, options);
     return fabric;
