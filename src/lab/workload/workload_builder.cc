@@ -83,7 +83,8 @@ std::vector<Flow> WorkloadBuilder::DrawPermutation(std::vector<HostIndex> hosts)
   sources.reserve(hosts.size());
   for (const HostIndex host : hosts) sources.push_back({host, get_group(host)});
   std::vector<End> destinations = sources;
-  std::ranges::rotate(destinations, destinations.begin() + static_cast<ptrdiff_t>(largest_size));
+  std::rotate(destinations.begin(), destinations.begin() + static_cast<ptrdiff_t>(largest_size),
+              destinations.end());
   constexpr size_t kSwapsPerHost = 8;
   for (size_t round = 0; round < kSwapsPerHost; ++round) {
     for (size_t first = 0; first < hosts.size(); ++first) {
