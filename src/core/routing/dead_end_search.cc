@@ -10,7 +10,8 @@ namespace {
 bool IsUsableForTransit(const FabricMap& map, const FabricMap::Edge& edge) {
   ++thread_work_count.scanned_map_edges;
   const FabricMap::Node& node = map.nodes()[edge.node];
-  return edge.grade() <= LinkGrade::kDegraded && node.has_grades && !node.is_transit_drained;
+  return edge.grade() <= LinkGrade::kDegraded && node.GetGrade() == LinkGrade::kHealthy &&
+         !node.is_transit_drained;
 }
 
 // Returns, by node, whether it shares a biconnected component with this switch once `excluded` is
