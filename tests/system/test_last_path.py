@@ -91,6 +91,26 @@ def test_path_that_ends_on_another_machine_is_no_path(make_fabric: MakeFabric,
     assert_last_path_is_kept(local, machines=machines)
 
 
+def test_dead_switch_that_few_neighbors_report_is_no_path(make_fabric: MakeFabric) -> None:
+    local, remote = make_fabric(), make_fabric()
+    remote.address, remote.base_port = LOOPBACK_ADDRESSES[1], local.base_port
+    tors = [f"tor-{rack}" for rack in range(6)]
+    switches = dict.fromkeys(tors, 1) | {"agg-0": 0, "agg-1": 0}
+    # On links this slow, a change from each switch exceeds the map's budget.
+    graph: dict[str, Any] = {
+        "switches": switches, "defaults": {"link_rate": "500kbit"},
+        "links": [f"{tor}:agg-{plane}" for tor in tors for plane in range(2)],
+        "machines": dict.fromkeys(switches, remote.address) | {"agg-1": local.address}}
+    start_graph(remote, "--machine", remote.address, "--no-wait", **graph)
+    start_graph(local, "--machine", local.address, **graph)
+    wait_until(lambda: remote.run("health", expected_status=None).returncode == 0)
+    remote.run("fault", "kill", "agg-0")
+    for tor in tors:
+        wait_for_link_down(remote, tor, "agg-0")
+    for tor in tors:
+        assert "last path" in local.run("drain", f"{tor}:agg-1", expected_status=3).stderr
+
+
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
 def test_last_path_is_kept_if_it_fails_during_the_check(make_fabric: MakeFabric) -> None:
     fabric = start_graph(make_fabric(), settings={"probe_period": "100ms"})

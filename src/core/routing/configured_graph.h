@@ -15,10 +15,7 @@ using NodeIndex = uint16_t;
 // One direction of a link, in the list of the node at which it starts.
 struct MapEdge {
   [[nodiscard]] LinkGrade grade() const { return std::max(own_grade, far_grade); }
-  [[nodiscard]] bool is_unconfirmed() const {
-    return own_grade <= LinkGrade::kLossy && far_grade >= LinkGrade::kDown &&
-           far_grade <= LinkGrade::kMaxDown;
-  }
+  [[nodiscard]] bool is_unconfirmed() const { return IsOutageUnconfirmed(own_grade, far_grade); }
 
   NodeIndex node = 0;
   LinkGrade own_grade = LinkGrade::kUnlisted;

@@ -14,6 +14,26 @@ Condition ConvertGrade(LinkGrade grade) {
   return grade > LinkGrade::kRemoved ? Condition::kDrained : Condition::kFailed;
 }
 
+// On a large fabric, only a few neighbors of a dead switch report their links to it, and it confirms
+// none of their reports; see OutageFilter.
+void FailLinksIntoSilentSwitches(const Topology& topology, FabricView& view) {
+  for (SwitchId id = 0; id < view.size(); ++id) {
+    const auto is_unconfirmed = [&](uint32_t index) {
+      const TopologyLink& link = topology.links[index];
+      const SwitchId neighbor = GetNeighbor(topology, id, link.GetPort(id));
+      return IsOutageUnconfirmed(view[id].flooded_grades[link.GetPort(id)],
+                                 view[neighbor].flooded_grades[link.GetPort(neighbor)]);
+    };
+    if (std::ranges::none_of(topology.switches[id].links, is_unconfirmed)) continue;
+    for (const uint32_t index : topology.switches[id].links) {
+      const TopologyLink& link = topology.links[index];
+      const SwitchId neighbor = GetNeighbor(topology, id, link.GetPort(id));
+      Condition& end = view[neighbor].link_ends[link.GetPort(neighbor)];
+      end = std::max(end, Condition::kFailed);
+    }
+  }
+}
+
 // The result is indexed by SwitchId. The link ends that `map` does not list have failed.
 FabricView ParseMap(const Fabric& fabric, const nlohmann::json& map) {
   const Topology& topology = fabric.topology();
@@ -45,6 +65,7 @@ FabricView ParseMap(const Fabric& fabric, const nlohmann::json& map) {
       }
     }
   }
+  FailLinksIntoSilentSwitches(topology, view);
   return view;
 }
 

@@ -85,7 +85,7 @@ TEST(FabricSizeTest, StartAndPlaneLossTakeAFewPassesOverTheMap) {
     }
   }
   fabric.RunFor(60 * kProbePeriod);
-  EXPECT_EQ(fabric.GetSwitch("tor-0-0").core().routes().GetRoute(8).shortest_hops.size(), 3U);
+  EXPECT_EQ(fabric.GetSwitch("tor-0-0").core().routes().GetNextHops(8).size(), 3U);
   EXPECT_LT(count_passes(), 5);
 }
 
