@@ -47,6 +47,11 @@ MemoryMap MemoryMap::CreateOnHeap(size_t size, bool is_zeroed) {
   return {static_cast<uint8_t*>(std::align(kCacheLineSize, size, data, block_size)), {size, block}};
 }
 
+MemoryMap MemoryMap::CreateSparse(size_t size) {
+  // A larger one would displace the working set from the heap's huge page.
+  return size <= kHugePageSize / 4 ? CreateOnHeap(size) : CreateAnonymous(size);
+}
+
 MemoryMap MemoryMap::CreateAnonymous(size_t size) {
   MemoryMap map(size, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1);
   // A huge page would make the first touch of a mostly unused pool cost 2 MB.

@@ -16,6 +16,8 @@ class MemoryMap {
   // Cache-aligned memory from malloc's heap, for what most batches touch. It may occupy RAM at
   // once, and its pages must not be released.
   static MemoryMap CreateOnHeap(size_t size, bool is_zeroed = true);
+  // For a table of which most parts may stay unused: on the heap only if it is small.
+  static MemoryMap CreateSparse(size_t size);
   // Anonymous memory that child processes share.
   static MemoryMap CreateShared(size_t size);
   // Creates or replaces the file at `path`, and maps it shared.

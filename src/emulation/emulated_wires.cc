@@ -73,9 +73,9 @@ Duration EmulatedWires::GetBatchingWait(PortIndex port, Duration round_trip, boo
 
 void EmulatedWires::CountDataRecord(PortIndex port, const Packet& packet) {
   const RoutedRecord record(packet.output());
-  RackTraffic& traffic = state_.GetRackTraffic(port)[record.destination_rack()];
-  PrefetchObject(traffic);
-  observed_records_.emplace_back(&traffic, packet.output_size);
+  RackSendTime& send_time = state_.GetSendTimes(port)[record.destination_rack()];
+  PrefetchObject(send_time);
+  due_send_times_.push_back(&send_time);
   state_.GetWireCounters(port).tx_data_packets.Add(record.packet_count());
   waits_.RecordSend(port, packet);
   if ((GetSamplingKey(record) & (config_.settings.wire_sample_interval - 1)) == 0) {
@@ -123,11 +123,8 @@ void EmulatedWires::SampleHeader(const Packet& packet, RoutedRecord record) {
 }
 
 void EmulatedWires::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
-  for (const auto& [traffic, size] : observed_records_) {
-    traffic->bytes.Add(size);
-    traffic->last_send_time_ns.Set(now_.time_since_epoch().count());
-  }
-  observed_records_.clear();
+  for (RackSendTime* send_time : due_send_times_) send_time->Set(now_);
+  due_send_times_.clear();
   timing_.RecordLinkOutput(port, batch.size);
   scheduler_.RecordSend(port, batch.size);
   WireCounters& counters = state_.GetWireCounters(port);

@@ -56,8 +56,8 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
   WireRecorder recorder_;
   WaitRecorder waits_;
   DeferredRecords deferred_records_;
-  // Sizes that SendDatagrams will add to counters which are being prefetched.
-  std::vector<std::pair<RackTraffic*, size_t>> observed_records_;
+  // SendDatagrams sets them, after they have been prefetched.
+  std::vector<RackSendTime*> due_send_times_;
 };
 
 }  // namespace suvi

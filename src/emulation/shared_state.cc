@@ -35,11 +35,11 @@ struct SharedState::PortState {
   WireControl control;
   WireCounters wire_counters;
   LinkCounters link_counters;
-  std::vector<RackTraffic> traffic;
+  std::vector<RackSendTime> send_times;
 };
 
 size_t SharedState::GetSize(size_t port_count, size_t rack_count) {
-  return sizeof(Header) + port_count * rack_count * sizeof(RackTraffic);
+  return sizeof(Header) + port_count * rack_count * sizeof(RackSendTime);
 }
 
 size_t SharedState::GetSize(const SwitchConfig& config) {
@@ -175,7 +175,7 @@ std::vector<SharedState::PortState> SharedState::CopyRemovedLinks(
     }
     PortState& removed = links.emplace_back(CopyPort(port));
     // An unused port may have no memory for it.
-    removed.traffic.clear();
+    removed.send_times.clear();
     removed.control.is_drained.SetLeaseEnd({});
     LinkCounters& gauges = removed.link_counters;
     gauges.is_up = gauges.is_degraded = gauges.queue_bytes = gauges.mismatch_number = {};
@@ -201,13 +201,13 @@ std::optional<PortIndex> SharedState::FindLink(SwitchLabel neighbor, size_t end)
 }
 
 SharedState::PortState SharedState::CopyPort(PortIndex port) const {
-  const std::span<RackTraffic> traffic =
-      port < header_->max_port_count ? GetRackTraffic(port) : std::span<RackTraffic>();
+  const std::span<RackSendTime> send_times =
+      port < header_->max_port_count ? GetSendTimes(port) : std::span<RackSendTime>();
   return {header_->links[port],
           GetWireControl(port),
           GetWireCounters(port),
           counters().links[port],
-          {traffic.begin(), traffic.end()}};
+          {send_times.begin(), send_times.end()}};
 }
 
 // If the process dies in here, the next start takes the link for a new one.
@@ -220,9 +220,9 @@ void SharedState::WritePort(PortIndex port, const PortConfig& link,
   GetWireControl(port) = control;
   GetWireCounters(port) = previous.wire_counters;
   counters().links[port] = previous.link_counters;
-  const std::span<RackTraffic> traffic =
-      port < header_->max_port_count ? GetRackTraffic(port) : std::span<RackTraffic>();
-  std::fill(std::ranges::copy(previous.traffic, traffic.begin()).out, traffic.end(), RackTraffic());
+  const std::span<RackSendTime> send_times =
+      port < header_->max_port_count ? GetSendTimes(port) : std::span<RackSendTime>();
+  std::fill(std::ranges::copy(previous.send_times, send_times.begin()).out, send_times.end(), RackSendTime());
   configured = {{}, link.neighbor_label, link.rate, link.delay};
   configured.is_valid.Set(true);
 }

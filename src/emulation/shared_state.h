@@ -102,11 +102,8 @@ struct WireService {
   SharedRing<WireWait, 1024> late_echoes;
 };
 
-// Data records on one wire toward one destination rack.
-struct RackTraffic {
-  Counter bytes;
-  SharedValue<int64_t> last_send_time_ns;
-};
+// When a wire last carried a data record toward one destination rack; zero if it never has.
+using RackSendTime = SharedValue<TimePoint>;
 
 // The header of a data record as it entered a wire. Sampling depends only on flow_hash and
 // sequence, so a sampled copy is recorded on every wire that it crosses.
@@ -195,8 +192,8 @@ class SharedState {
     return header_->wire_counters[port];
   }
   // Indexed by RackId.
-  [[nodiscard]] std::span<RackTraffic> GetRackTraffic(PortIndex port) const {
-    return {reinterpret_cast<RackTraffic*>(header_ + 1) + size_t{port} * header_->rack_count,
+  [[nodiscard]] std::span<RackSendTime> GetSendTimes(PortIndex port) const {
+    return {reinterpret_cast<RackSendTime*>(header_ + 1) + size_t{port} * header_->rack_count,
             header_->rack_count};
   }
 

@@ -26,7 +26,7 @@ CongestionEstimator::CongestionEstimator(const SwitchContext& context, const Rou
       horizons_per_ns_(1 / static_cast<float>(context.limits.load_horizon.count())),
       traffic_class_(traffic_class),
       first_intervals_(context.config.addresses.rack_count()),
-      sum_memory_(MemoryMap::CreateOnHeap((first_intervals_.size() * links.size() + 1) *
+      sum_memory_(MemoryMap::CreateSparse((first_intervals_.size() * links.size() + 1) *
                                           sizeof(RoundTripSum))) {}
 
 bool CongestionEstimator::HasRecentRoundTrips(RackId rack) const {

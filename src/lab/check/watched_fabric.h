@@ -29,10 +29,9 @@ struct WatchedFabric {
   // can no longer be read.
   [[nodiscard]] Duration GetLastSend(WireIndex wire, RackId rack) const {
     if (is_outdated) return kNoTime;
-    const RackTraffic& traffic =
-        GetSenderState(wire).GetRackTraffic(GetSenderPort(topology, wire))[rack];
-    if (traffic.bytes.Get() == 0) return kNoTime;
-    return TimePoint(Duration(traffic.last_send_time_ns.Get())) - start_time;
+    const TimePoint time =
+        GetSenderState(wire).GetSendTimes(GetSenderPort(topology, wire))[rack].Get();
+    return time == TimePoint() ? kNoTime : time - start_time;
   }
 
   const Topology& topology;

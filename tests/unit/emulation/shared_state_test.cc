@@ -23,7 +23,7 @@ TEST(SharedStateTest, CountersAndFaultsFollowTheirLinks) {
     if (port < 2) state.GetWireControl(port).rate_bps.Set(1e6);
     state.GetWireControl(port).is_drained.Set(true);
     state.GetWireCounters(port).tx_bytes.Set(10 + port);
-    state.GetRackTraffic(port)[1].bytes.Set(20 + port);
+    state.GetSendTimes(port)[1].Set(TimePoint(Duration(20 + port)));
     state.counters().links[port].down_count.Set(30 + port);
     state.counters().events.Append({.subject = port, .kind = EventKind::kLinkUp});
   }
@@ -39,8 +39,8 @@ TEST(SharedStateTest, CountersAndFaultsFollowTheirLinks) {
       EXPECT_EQ(state.GetWireControl(port).rate_bps.Get(), port == 0 ? 1e6 : port == 1 ? 2e8 : 1e8);
       EXPECT_EQ(state.GetWireControl(port).is_drained.Get(), is_kept);
       EXPECT_EQ(state.GetWireCounters(port).tx_bytes.Get(), is_kept ? 11 + port : 0);
-      EXPECT_EQ(state.GetRackTraffic(port)[1].bytes.Get(), is_kept ? 21 + port : 0);
-      EXPECT_EQ(state.GetRackTraffic(port)[2].bytes.Get(), 0);
+      EXPECT_EQ(state.GetSendTimes(port)[1].Get(), TimePoint(Duration(is_kept ? 21 + port : 0)));
+      EXPECT_EQ(state.GetSendTimes(port)[2].Get(), TimePoint());
       EXPECT_EQ(state.counters().links[port].down_count.Get(), is_kept ? 31 + port : 0);
     }
     EXPECT_EQ(state.counters().events.Find(0)->subject, SharedState::kRemovedPort);

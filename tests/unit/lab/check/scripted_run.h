@@ -223,9 +223,7 @@ class ScriptedRun {
     }
     state.GetWireCounters(sample.port).tx_bytes.Add(byte_count);
     state.GetWireCounters(sample.port).tx_data_packets.Add();
-    RackTraffic& traffic = state.GetRackTraffic(sample.port)[sample.destination_rack];
-    traffic.bytes.Add(byte_count);
-    traffic.last_send_time_ns.Set(now().time_since_epoch().count());
+    state.GetSendTimes(sample.port)[sample.destination_rack].Set(now());
     edit(sample);
     state.samples().Append(sample);
   }
