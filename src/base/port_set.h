@@ -153,7 +153,8 @@ class CompactPortSet {
     return is_on_heap() ? GetHeapSet()->contains(port) : port < 63 && (word_ >> port & 1) != 0;
   }
   [[nodiscard]] bool IsEqual(const CompactPortSet& other) const {
-    return word_ == other.word_ || ((word_ | other.word_) >= kHeapFlag && Expand() == other.Expand());
+    return word_ == other.word_ ||
+           ((word_ | other.word_) >= kHeapFlag && Expand() == other.Expand());
   }
   [[nodiscard]] PortIndex front() const { return Expand().front(); }
   void Assign(PortIndex port, bool is_member) {

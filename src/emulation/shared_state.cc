@@ -222,7 +222,8 @@ void SharedState::WritePort(PortIndex port, const PortConfig& link,
   counters().links[port] = previous.link_counters;
   const std::span<RackSendTime> send_times =
       port < header_->max_port_count ? GetSendTimes(port) : std::span<RackSendTime>();
-  std::fill(std::ranges::copy(previous.send_times, send_times.begin()).out, send_times.end(), RackSendTime());
+  std::fill(std::ranges::copy(previous.send_times, send_times.begin()).out, send_times.end(),
+            RackSendTime());
   configured = {{}, link.neighbor_label, link.rate, link.delay};
   configured.is_valid.Set(true);
 }

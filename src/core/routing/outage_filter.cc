@@ -30,7 +30,8 @@ void OutageFilter::Update(std::span<const LinkState> links, PortSet outage_ports
   for (const PortIndex port : covered_ports_) {
     const MapEdge& edge = GetOwnEdges()[port];
     if (links[port].grade <= edge.own_grade || edge.far_grade >= LinkGrade::kDown) continue;
-    const bool may_wait = has_live_hop_to_all && waited_periods_[port] < GetReportDelayPeriods(port);
+    const bool may_wait =
+        has_live_hop_to_all && waited_periods_[port] < GetReportDelayPeriods(port);
     withheld_ports_.Assign(port, may_wait || IsNeighborDistrusted(port));
   }
 }

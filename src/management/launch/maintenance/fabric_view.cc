@@ -14,8 +14,8 @@ Condition ConvertGrade(LinkGrade grade) {
   return grade > LinkGrade::kRemoved ? Condition::kDrained : Condition::kFailed;
 }
 
-// On a large fabric, only a few neighbors of a dead switch report their links to it, and it confirms
-// none of their reports; see OutageFilter.
+// On a large fabric, only a few neighbors of a dead switch report their links to it, and it
+// confirms none of their reports; see OutageFilter.
 void FailLinksIntoSilentSwitches(const Topology& topology, FabricView& view) {
   for (SwitchId id = 0; id < view.size(); ++id) {
     const auto is_unconfirmed = [&](uint32_t index) {

@@ -105,10 +105,10 @@ TEST_F(OutageFilterTest, TorConfirmsTheReportOfItsCutUplinkAtOnce) {
 TEST_F(OutageFilterTest, DetourAvoidsTheUplinksThatNoTorHasReported) {
   FlowTable flows;
   flows.AddFlow(MakeFlow(0, kRackCount - 1, kLinkBps / 10, 30ms, /*start=*/50ms));
-  EXPECT_TRUE(IsLossless(fabric_.Simulate(
-      flows,
-      "0,kill,agg-0-1\n0,kill,agg-1-1\n0,kill,spine-1-0\n0,kill,spine-1-1\n"
-      "0.055,cut,tor-0-0:agg-0-2\n0.06,cut,tor-1-15:agg-1-0\n")));
+  EXPECT_TRUE(IsLossless(
+      fabric_.Simulate(flows,
+                       "0,kill,agg-0-1\n0,kill,agg-1-1\n0,kill,spine-1-0\n0,kill,spine-1-1\n"
+                       "0.055,cut,tor-0-0:agg-0-2\n0.06,cut,tor-1-15:agg-1-0\n")));
 }
 
 }  // namespace
