@@ -17,7 +17,7 @@ Condition ConvertGrade(LinkGrade grade) {
 // On a large fabric, only a few neighbors of a dead switch report their links to it, and it
 // confirms none of their reports; see OutageFilter.
 void FailLinksIntoSilentSwitches(const Topology& topology, FabricView& view) {
-  for (SwitchId id = 0; id < view.size(); ++id) {
+  for (size_t id = 0; id < view.size(); ++id) {
     const auto is_unconfirmed = [&](uint32_t index) {
       const TopologyLink& link = topology.links[index];
       const SwitchId neighbor = GetNeighbor(topology, id, link.GetPort(id));
