@@ -105,4 +105,4 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [rails.md](rails.md) | Several ports in one namespace |
 | [cni-plugin.md](cni-plugin.md) | The CNI plugin |
 | [dhcp.md](dhcp.md) | DHCP |
-| [ipv6-hosts.md](ipv6-hosts.md) | IPv6 hosts: a design, not yet built |
+| [ipv6-hosts.md](ipv6-hosts.md) | IPv6 hosts: a /64 for each port, and one address type for both families |

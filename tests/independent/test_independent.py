@@ -18,22 +18,29 @@ PROBE_PERIODS = {"failover": "70ms"}
 QUICK_SCENARIOS = ("transit_faults", "tor_crashes", "short_pause", "failover", "full_table",
                    "lone_flow", "reconnections", "absent_hosts", "bad_frames", "overload",
                    "paused_handovers", "damaged_sealed_links", "wire_bound", "kills")
+IPV6_SCENARIOS = ("transit_faults", "tor_crashes", "absent_hosts", "paused_handovers")
+IPV6_OPTIONS = ("--network6", "fd00:5::/48")
 # Deaths must stay below hold_timeout, also on a machine that stalls.
 HOLD_TIMEOUTS_S = {"tor_crashes": 60, "kills": 60}
 
 
-def run_quick_scenario(name, link_rate="2Mbit", **settings):
+def run_quick_scenario(name, link_rate="2Mbit", options=(), **settings):
     # Each test process has its own loopback address, so parallel runs share no UDP endpoint.
     address = str(ipaddress.IPv4Address("127.64.0.0") + os.getpid())
     settings = {"probe_period": PROBE_PERIODS.get(name, "20ms"), **settings}
-    return run_scenario(name, SUVI, [*SHAPE, "--link-rate", link_rate, "--machines", address],
-                        settings, duration_s=1, seed=1,
+    arguments = [*SHAPE, "--link-rate", link_rate, "--machines", address, *options]
+    return run_scenario(name, SUVI, arguments, settings, duration_s=1, seed=1,
                         hold_timeout_s=HOLD_TIMEOUTS_S.get(name, 1.5))
 
 
 @pytest.mark.parametrize("name", QUICK_SCENARIOS)
 def test_scenario_keeps_the_promises(name):
     run_quick_scenario(name)
+
+
+@pytest.mark.parametrize("name", IPV6_SCENARIOS)
+def test_scenario_keeps_the_promises_for_ipv6(name):
+    run_quick_scenario(name, options=IPV6_OPTIONS)
 
 
 def test_reads_within_one_large_write_count_as_progress():

@@ -148,6 +148,24 @@ def test_cnitool_attaches_a_namespace(fabric, make_container, tmp_path):
 
 
 @REQUIRES_ROOT
+def test_container_gets_both_address_families(start_fabric, make_container):
+    fabric = start_fabric(network6="fd00:5::/48")
+    container = make_container(fabric)
+    container.config |= {"cniVersion": "0.4.0"}
+    result = container.run("ADD", args="IP=fd00:5:0:101::2")
+    assert result["ips"] == [
+        {"address": "198.18.1.3/24", "gateway": "198.18.1.1", "interface": 0, "version": "4"},
+        {"address": "fd00:5:0:101::2/64", "gateway": "fd00:5:0:101::1", "interface": 0,
+         "version": "6"}]
+    assert result["routes"][1] == {"dst": "::/0", "gw": "fd00:5:0:101::1"}
+    add_namespaces(fabric, 7)
+    ping(fabric, 7, "fd00:5:0:101::2")
+    container.run("CHECK", {"prevResult": result})
+    run_ip(container.namespace, "address delete fd00:5:0:101::2/64 dev net0")
+    assert container.get_error_code("CHECK", {"prevResult": result}) == 101
+
+
+@REQUIRES_ROOT
 def test_check_finds_each_missing_resource(fabric, make_container):
     container = make_container(fabric)
     for change in ("link set net0 down", "address flush dev net0", "link delete net0",

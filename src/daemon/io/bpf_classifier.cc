@@ -37,9 +37,6 @@ Program TestList(int variable, const std::vector<ValueRange<uint32_t>>& ranges) 
 // Clears kListMiss if the IPv6 address in `words` is within `range`. That is cut into pieces with
 // equal leading words, a range of one word, and any further words. A prefix is one piece.
 Program TestIpv6Range(int words, ValueRange<IpAddress> range) {
-  const auto get_word = [](IpAddress address, int index) {
-    return static_cast<uint32_t>(address.value() >> 32 * (kAddressWordCount - 1 - index));
-  };
   Program program;
   for (IpAddress first = range.first;;) {
     int index = 0;
@@ -52,10 +49,10 @@ Program TestIpv6Range(int words, ValueRange<IpAddress> range) {
       last = IpAddress::FromValue(last.GetFirstOfPrefix(32 * (index + 1)).value() - 1);
     }
     Append(program, {LoadVariable(BPF_REG_4, words + index),
-                     TestRange(get_word(first, index), get_word(last, index))});
+                     TestRange(GetAddressWord(first, index), GetAddressWord(last, index))});
     for (int leading = 0; leading < index; ++leading) {
       Append(program, {LoadVariable(BPF_REG_4, words + leading),
-                       Compute32(BPF_XOR, BPF_REG_4, get_word(first, leading)),
+                       Compute32(BPF_XOR, BPF_REG_4, GetAddressWord(first, leading)),
                        Compute(BPF_NEG, BPF_REG_4, 0), Combine(BPF_OR, BPF_REG_5, BPF_REG_4)});
     }
     Append(program, {Combine(BPF_AND, kListMiss, BPF_REG_5)});

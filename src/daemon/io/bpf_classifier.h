@@ -8,6 +8,10 @@ namespace suvi::bpf {
 
 inline constexpr int kAddressWordCount = 4;
 
+constexpr uint32_t GetAddressWord(IpAddress address, int index) {
+  return static_cast<uint32_t>(address.value() >> 32 * (kAddressWordCount - 1 - index));
+}
+
 // The inputs, for StoreVariable. The ports are as in a FlowKey.
 enum ClassifierVariable : int {
   kTypeOfService,

@@ -161,6 +161,17 @@ Program SkipExtensionHeaders() {
   return program;
 }
 
+Program CompareIpv6Source(const HostAddresses& host) {
+  const IpAddress address = IpAddress::FromHalves(host.port_prefix, AddressPlan::kHostInterfaceId);
+  Program program = Compute(BPF_MOV, BPF_REG_0, 0);
+  for (int word = 0; word < kAddressWordCount; ++word) {
+    program = Join({program, LoadVariable(BPF_REG_1, kSourceWords + word),
+                    Compute32(BPF_XOR, BPF_REG_1, GetAddressWord(address, word)),
+                    Combine(BPF_OR, BPF_REG_0, BPF_REG_1)});
+  }
+  return Join({program, StoreVariable(kSourceDifference, BPF_REG_0)});
+}
+
 Program StoreIpv6Fields(const HostAddresses& host) {
   // Sets kOffset to zero for neighbor discovery.
   const Program check_type =
@@ -174,11 +185,7 @@ Program StoreIpv6Fields(const HostAddresses& host) {
                StoreVariable(kTypeOfService, BPF_REG_0),
                StoreIpv6Address(kSourceWords, kSource, kIpv6SourceOffset),
                StoreIpv6Address(kDestinationWords, kDestination, kIpv6DestinationOffset),
-               LoadVariable(BPF_REG_0, kSourceWords), LoadVariable(BPF_REG_1, kSourceWords + 1),
-               Compute32(BPF_XOR, BPF_REG_0, host.port_prefix >> 32),
-               Compute32(BPF_XOR, BPF_REG_1, host.port_prefix),
-               Combine(BPF_OR, BPF_REG_0, BPF_REG_1), StoreVariable(kSourceDifference, BPF_REG_0),
-               Compute(BPF_MOV, kOffset, kIpv6End),
+               CompareIpv6Source(host), Compute(BPF_MOV, kOffset, kIpv6End),
                StoreFrameBytes(kProtocol, BPF_B, kNextHeaderOffset),
                SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_ICMPV6, {check_type}),
                SkipIf(kOffset, BPF_JEQ, 0, {SkipExtensionHeaders()})});

@@ -10,7 +10,7 @@ namespace suvi {
 // Each hash is the top bits of a product with this factor: Fibonacci hashing.
 inline constexpr uint32_t kSteeringHashFactor = 0x9e3779b1;
 
-// The addresses from which a TAP host sends its own packets.
+// A TAP host's own addresses.
 struct HostAddresses {
   static HostAddresses FromPlan(const AddressPlan& addresses, HostLocation host) {
     return {addresses.GetHostAddress(host),
@@ -44,7 +44,7 @@ enum PacketVariable : int {
   kDatagramId,
   // As in PacketFields.
   kPorts,
-  // Zero if the source is one of the host's own addresses.
+  // Zero if the source is the host's default address.
   kSourceDifference,
   kPacketVariableCount
 };

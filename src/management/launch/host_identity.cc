@@ -54,12 +54,15 @@ std::string FormatHostsFile(const Topology& topology, const std::string& machine
   std::set<std::string> names;
   const auto add_name = [&](HostIndex host, const std::string& name) {
     const HostLocation location = GetHostLocation(topology, host);
-    const auto add_line = [&](IpAddress address) {
-      AppendLine(text, fmt::format("{} {}{}\n", FormatIpAddress(address), name, kLineSuffix));
+    const auto add_line = [&](IpAddress address, const std::string& line_name) {
+      names.insert(line_name);
+      AppendLine(text, fmt::format("{} {}{}\n", FormatIpAddress(address), line_name, kLineSuffix));
     };
-    names.insert(name);
-    add_line(topology.addresses.GetHostAddress(location));
-    if (topology.addresses.has_ipv6()) add_line(topology.addresses.GetIpv6HostAddress(location));
+    add_line(topology.addresses.GetHostAddress(location), name);
+    // Under the same name, programs would prefer an address that a guest does not have.
+    if (topology.addresses.has_ipv6()) {
+      add_line(topology.addresses.GetIpv6HostAddress(location), name + ".ipv6");
+    }
   };
   for (HostIndex host = 0; host < topology.addresses.host_count(); ++host) {
     add_name(host, GetHostName(topology, host));

@@ -334,8 +334,8 @@ Topology ParseTopology(std::string_view text, const std::filesystem::path& path)
   const YamlValue document = YamlValue::ParseDocument(text, path.native());
   CheckVersion(document);
   const YamlMap root(document, {"version", "generation", "clos", "defaults", "switches", "links",
-                                "hosts", "servers", "taps", "network", "machines", "base_port",
-                                "key_file", "classes", "settings"});
+                                "hosts", "servers", "taps", "network", "network6", "machines",
+                                "base_port", "key_file", "classes", "settings"});
   const std::vector<YamlMap> switch_entries = ReadSwitchEntries(root);
   Topology topology = ReadGraph(root, switch_entries);
   topology.generation = root.ParseOptional("generation", ParseInteger, 1, UINT32_MAX).value_or(0);

@@ -10,6 +10,7 @@
 #include "daemon/io/frame_segmenter.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/socket_test_support.h"
+#include "ipv6_frames.h"
 #include "offload_test_support.h"
 
 namespace suvi {
@@ -51,8 +52,10 @@ Delivery DeliverFrames(std::vector<Frame> frames, size_t failure_interval = SIZE
     }
     const VirtioHeader header = *static_cast<const VirtioHeader*>(pieces[0].iov_base);
     if (header.flags == VirtioHeader::kNeedsChecksum) {
-      EXPECT_EQ(LoadInteger<uint16_t>(&buffer[header.checksum_start + header.checksum_offset]),
-                SumWords(buffer, 26, kTestTcpOffset, IPPROTO_TCP + buffer.size() - kTestTcpOffset));
+      const size_t tcp_offset = header.checksum_start;
+      EXPECT_EQ(LoadInteger<uint16_t>(&buffer[tcp_offset + header.checksum_offset]),
+                SumWords(buffer, tcp_offset == kTestTcpOffset ? 26 : 22, tcp_offset,
+                         IPPROTO_TCP + buffer.size() - tcp_offset));
     }
     for (Frame& frame : CutFrames(header, buffer)) delivery.frames.push_back(std::move(frame));
     return true;
@@ -239,6 +242,46 @@ RC_GTEST_PROP(FrameCoalescerTest, KeepsEachFlowsFramesAndOrder, ()) {
     return flows;
   };
   RC_ASSERT(group_by_flow(DeliverFrames(frames, 2 + draw(20)).frames) == group_by_flow(frames));
+}
+
+Frame BuildIpv6Segment(const TestSegment& segment, Ipv6Frame fields = {}) {
+  const Frame frame = BuildFrame(segment);
+  fields.protocol = IPPROTO_TCP;
+  fields.payload.assign(frame.begin() + kTestTcpOffset, frame.end());
+  return fields.Build();
+}
+
+TEST(Ipv6OffloadTest, SegmentIsCutAndJoinedAgain) {
+  const VirtioHeader header{.gso_type = VirtioHeader::kGsoTcpV6, .gso_size = 1000};
+  const Frame segment = BuildIpv6Segment({.payload_size = 2500});
+  const std::vector<Frame> frames = {BuildIpv6Segment({}), BuildIpv6Segment({.sequence = 1000}),
+                                     BuildIpv6Segment({.sequence = 2000, .payload_size = 500})};
+  EXPECT_EQ(CutFrames(header, segment), frames);
+  const FrameSegmenter segmenter(header, segment);
+  Frame run(segmenter.GetFrameSize(0, 2));
+  segmenter.CopyFrame(0, run, 2);
+  EXPECT_TRUE(TcpRun::Parse(Bytes(run).subspan(kEthernetHeaderSize), 2));
+  for (const Delivery& delivery :
+       {DeliverFrames(frames), DeliverFrames({run, frames[2]}, SIZE_MAX, {2, 1})}) {
+    EXPECT_EQ(delivery.frames, frames);
+    EXPECT_EQ(delivery.write_count, 1);
+  }
+}
+
+TEST(Ipv6OffloadTest, FramesWithOtherHeadersAreNotJoined) {
+  for (const Ipv6Frame& fields :
+       {Ipv6Frame{.hop_limit = 3}, Ipv6Frame{.type_of_service = 3}, Ipv6Frame{.flow_label = 1},
+        Ipv6Frame{.destination = Ipv6Frame().source}}) {
+    EXPECT_EQ(DeliverFrames({BuildIpv6Segment({}), BuildIpv6Segment({.sequence = 1000}, fields)})
+                  .write_count,
+              2);
+  }
+  const Ipv6Frame fields{.headers = {{IPPROTO_DSTOPTS, 20}}};
+  EXPECT_EQ(
+      DeliverFrames({BuildIpv6Segment({}, fields), BuildIpv6Segment({.sequence = 1000}, fields)})
+          .write_count,
+      2);
+  EXPECT_EQ(DeliverFrames({BuildIpv6Segment({}), BuildFrame({.sequence = 1000})}).write_count, 2);
 }
 
 }  // namespace

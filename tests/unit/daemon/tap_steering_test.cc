@@ -6,9 +6,11 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/random.h"
 #include "daemon/io/taken_frame_log.h"
+#include "ipv6_frames.h"
 #include "offload_test_support.h"
 
 namespace suvi {
@@ -40,16 +42,19 @@ class TapSteeringTest : public testing::Test {
     LoadProgram({});
   }
 
-  void LoadProgram(const ClassPlan& classes) {
-    program_ = LoadSteeringProgram(counter_, {kHostAddress}, classes);
+  void LoadProgram(const ClassPlan& classes, uint64_t port_prefix = 0) {
+    program_ = LoadSteeringProgram(counter_, {kHostAddress, port_prefix}, classes);
   }
 
-  size_t SelectQueue(Frame frame) {
+  size_t SelectQueue(Frame frame, bool is_forwarded = false) {
     // The kernel removes one Ethernet header.
     frame.insert(frame.begin(), kEthernetHeaderSize, 0);
+    const __sk_buff context{.ingress_ifindex = is_forwarded ? 1U : 0U};
     bpf_test_run_opts options{.sz = sizeof options,
                               .data_in = frame.data(),
-                              .data_size_in = static_cast<uint32_t>(frame.size())};
+                              .data_size_in = static_cast<uint32_t>(frame.size()),
+                              .ctx_in = &context,
+                              .ctx_size_in = sizeof context};
     EXPECT_EQ(bpf_prog_test_run_opts(program_.get(), &options), 0);
     return options.retval;
   }
@@ -106,6 +111,100 @@ TEST_F(TapSteeringTest, TcpQueueIsThatOfTheClassPlan) {
     }
   }
   EXPECT_FALSE(log_.HasPendingFrames());
+}
+
+TEST_F(TapSteeringTest, TcpQueueOfEitherFamilyIsThatOfTheClassPlan) {
+  // Each word is at or near an end of its range, so that the ranges cross words in every way.
+  const auto draw_address = [&] {
+    IpAddress::Value value = 0x2001'0db8 + random_.DrawBelow(2);
+    for (int word = 1; word < 4; ++word)
+      value = value << 32 | static_cast<uint32_t>(random_.DrawBelow(4) - 2);
+    return IpAddress::FromValue(value);
+  };
+  for (int plan_index = 0; plan_index < 30; ++plan_index) {
+    std::set<IpAddress> ends;
+    while (ends.size() < 6) ends.insert(draw_address());
+    ClassRule rule{.traffic_class = kBulkClass};
+    if (plan_index % 2 == 0) rule.addresses.push_back({kHostAddress, kHostAddress});
+    for (auto end = ends.begin(); end != ends.end();) rule.addresses.push_back({*end++, *end++});
+    const ClassPlan classes{.rules = {rule, {kTrainingClass, 0, {{Ipv4Address{0}, UINT32_MAX}}}}};
+    LoadProgram(classes, Ipv6Frame().source.high);
+    for (int count = 0; count < 200; ++count) {
+      Ipv6Frame fields{.protocol = IPPROTO_TCP,
+                       .type_of_service = kServices[random_.DrawBelow(kServices.size())]};
+      (count % 2 == 0 ? fields.source : fields.destination) = draw_address();
+      const Frame frame = count == 0 ? BuildFrame({}) : fields.Build();
+      const size_t queue_index = SelectQueue(frame);
+      ASSERT_EQ(queue_index, kTcpQueue + GetQueueOffset(classes.ClassifyFrame(frame)));
+      TakeFrame(queue_index, frame);
+    }
+  }
+  EXPECT_FALSE(log_.HasPendingFrames());
+}
+
+TEST_F(TapSteeringTest, LargestIpv6PlanIsLoaded) {
+  ClassRule rule{.traffic_class = kBulkClass};
+  for (uint32_t index = 0; index < ClassPlan::kMaxRangeCount; ++index)
+    rule.addresses.push_back({2 * index, 2 * index});
+  for (uint32_t index = 1; index <= ClassPlan::kMaxRangeCount; ++index) {
+    const IpAddress address = IpAddress::FromHalves(Ipv6Frame().destination.high, 2 * index);
+    rule.addresses.push_back({address, address});
+  }
+  LoadProgram({.rules = {rule}}, Ipv6Frame().source.high);
+  EXPECT_EQ(SelectQueue(Ipv6Frame{.protocol = IPPROTO_TCP}.Build()),
+            kTcpQueue + GetQueueOffset(kBulkClass));
+}
+
+TEST_F(TapSteeringTest, OnlyAHostsOwnIpv6PacketsArePaused) {
+  EXPECT_EQ(SelectQueue(Ipv6Frame().Build()), kUnpausedQueue);
+  LoadProgram({}, Ipv6Frame().source.high);
+  EXPECT_GE(SelectQueue(Ipv6Frame().Build(), /*is_forwarded=*/true), kFirstHashedQueue);
+  const Frame frame =
+      Ipv6Frame{.source = IpAddress::FromHalves(Ipv6Frame().source.high, 3)}.Build();
+  EXPECT_GE(SelectQueue(frame), kFirstHashedQueue);
+  EXPECT_EQ(SelectQueue(frame, /*is_forwarded=*/true), kUnpausedQueue);
+  for (int type = 128; type < 140; ++type) {
+    const Ipv6Frame fields{.protocol = IPPROTO_ICMPV6, .payload = {static_cast<uint8_t>(type)}};
+    EXPECT_EQ(SelectQueue(fields.Build()),
+              type >= 133 && type <= 137 ? kUnpausedQueue : kIcmpQueue);
+  }
+}
+
+// If they differed, a flow slot would keep pending frames, and so its class.
+TEST_F(TapSteeringTest, TorAndProgramReadAnyExtensionHeadersAlike) {
+  LoadProgram({}, Ipv6Frame().source.high);
+  constexpr std::array<uint8_t, 5> kTypes = {IPPROTO_HOPOPTS, IPPROTO_ROUTING, IPPROTO_FRAGMENT,
+                                             IPPROTO_DSTOPTS, IPPROTO_AH};
+  for (int count = 0; count < 5000; ++count) {
+    Ipv6Frame fields{.protocol = count % 2 == 0 ? uint8_t{IPPROTO_UDP} : uint8_t{IPPROTO_TCP}};
+    fields.headers.resize(random_.DrawBelow(kMaxExtensionHeaderCount + 3));
+    for (auto& [type, value] : fields.headers) {
+      type = kTypes[random_.DrawBelow(kTypes.size())];
+      value = random_.DrawBelow(2) * random_.DrawBelow(12);
+    }
+    const TrafficClass traffic_class = random_.DrawBelow(kTrafficClassCount);
+    fields.type_of_service = kServices[traffic_class];
+    Frame frame = fields.Build();
+    frame.resize(frame.size() - random_.DrawBelow(2) * random_.DrawBelow(9));
+    const size_t queue_index = SelectQueue(frame);
+    if (PacketFields::Read(frame).value().protocol == IPPROTO_TCP) {
+      ASSERT_EQ(queue_index, kTcpQueue + GetQueueOffset(traffic_class)) << count;
+    } else {
+      ASSERT_GE(queue_index, kFirstHashedQueue) << count;
+    }
+    TakeFrame(queue_index, frame);
+  }
+}
+
+TEST_F(TapSteeringTest, LaterIpv6FragmentsFollowTheirFirst) {
+  LoadProgram({}, Ipv6Frame().source.high);
+  const size_t queue_index = SelectQueue(Ipv6Frame{.type_of_service = kBulkService}.Build());
+  for (const uint16_t field : {1, 801, 1600}) {
+    const Ipv6Frame fields{.headers = {{IPPROTO_DSTOPTS}, {IPPROTO_FRAGMENT, field}},
+                           .type_of_service = kTrainingService,
+                           .datagram_id = 7};
+    EXPECT_EQ(SelectQueue(fields.Build()), queue_index) << field;
+  }
 }
 
 TEST_F(TapSteeringTest, NoClassSharesAQueueWithTheBacklogsOfAnother) {
