@@ -115,7 +115,7 @@ void EmulatedWires::SampleHeader(const Packet& packet, RoutedRecord record) {
                       .traffic_class = record.traffic_class(),
                       .byte_count = static_cast<uint32_t>(data->ip_packet.size())};
   if (const auto ip_packet = count == 1 ? IpPacket::Parse(data->ip_packet) : std::nullopt)
-    sample.flow = GetFlowKey(*ip_packet);
+    sample.SetFlow(GetFlowKey(*ip_packet));
   for (size_t index = 0; index < sample.visited_count; ++index) {
     sample.visited[index] = record.GetVisited(index == 0 ? 0 : index + sample.omitted_count);
   }

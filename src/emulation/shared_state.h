@@ -110,6 +110,17 @@ using RackSendTime = SharedValue<TimePoint>;
 struct HeaderSample {
   static constexpr size_t kMaxVisitedCount = 31;
 
+  // Only for the ingress ToR, whose sample has room for the flow behind visited[0].
+  void SetFlow(const FlowKey& flow) {
+    static_assert(sizeof flow + sizeof visited[0] <= sizeof visited);
+    std::memcpy(&visited[1], &flow, sizeof flow);
+  }
+  [[nodiscard]] FlowKey GetFlow() const {
+    std::array<uint8_t, sizeof(FlowKey)> bytes;
+    std::memcpy(bytes.data(), &visited[1], bytes.size());
+    return std::bit_cast<FlowKey>(bytes);
+  }
+
   TimePoint time;
   // A copy is identified by visited[0], destination_rack, destination_port, traffic_class,
   // ingress_incarnation, sequence and transmit_timestamp.
@@ -129,8 +140,7 @@ struct HeaderSample {
   // The switches that the header lists, from the ingress ToR to the sending switch.
   uint8_t visited_count;
   TrafficClass traffic_class;
-  // Of the record's IP packets. Only the ingress ToR sets `flow`.
-  FlowKey flow;
+  // Of the record's IP packets.
   uint32_t byte_count;
   std::array<SwitchLabel, kMaxVisitedCount> visited;
 };

@@ -1,6 +1,6 @@
 #include "core/switch/host_port.h"
 
-#include <netinet/in.h>
+#include <netinet/ip.h>
 
 #include "core/gateway/dhcp.h"
 #include "core/switch/segment_batching.h"
@@ -249,18 +249,20 @@ inline void HostPort::PermitReplies(const Packet& packet) {
 }
 
 void HostPort::HandleIpv4Packet(IpPacket packet, Bytes source_mac) {
-  if ((packet.destination() == INADDR_BROADCAST || packet.destination() == gateway_.address()) &&
+  const auto source = LoadInteger<Ipv4Address>(&packet.bytes()[offsetof(iphdr, saddr)]);
+  const auto destination = LoadInteger<Ipv4Address>(&packet.bytes()[offsetof(iphdr, daddr)]);
+  if ((destination == INADDR_BROADCAST || destination == gateway_.address()) &&
       IsDhcpPacket(packet)) {
     return HandleDhcpPacket(packet);
   }
-  if (packet.source() == gateway_.host_address()) {
+  if (source == gateway_.host_address()) {
     ConfirmNeighbor(source_mac);
-  } else if (!AcceptSource(packet.source())) {
+  } else if (!AcceptSource(source)) {
     return Refuse(RefusalReason::kInvalidSource);
   }
-  if (packet.destination() == gateway_.address()) return HandleGatewayPacket(packet, source_mac);
+  if (destination == gateway_.address()) return HandleGatewayPacket(packet, source_mac);
   if (const std::optional<uint64_t> token = Gateway::ParsePingReply(packet)) {
-    return HandleEchoReply(packet.destination(), TimePoint(Duration(*token)));
+    return HandleEchoReply(destination, TimePoint(Duration(*token)));
   }
   ForwardPacket(packet, source_mac);
 }
@@ -278,14 +280,14 @@ void HostPort::ForwardPacket(IpPacket packet, Bytes source_mac) {
     transaction_.Count(counters.host_ports[index_].given_up, packet_count);
     SendIcmpError(error, packet, source_mac);
   };
-  const std::optional<HostLocation> destination = addresses.FindOwner(packet.destination());
+  const FlowKey flow = GetFlowKey(packet);
+  const std::optional<HostLocation> destination = addresses.FindOwner(flow.destination);
   if (!destination) return drop_packet(LossReason::kNoSuchHost, IcmpError::kHostUnreachable);
   if (GetLargestPacketSize(packet.bytes().data(), size, packet_count) > context_.limits.host_mtu) {
     return drop_packet(LossReason::kTooBig, IcmpError::kFragmentationNeeded);
   }
   if (packet.ttl() < 2) return drop_packet(LossReason::kHostTtl, IcmpError::kTimeExceeded);
 
-  const FlowKey flow = GetFlowKey(packet);
   const TrafficClass traffic_class = context_.classes.Classify(packet.dscp(), flow);
   last_class_ = traffic_class;
   counters.host_classes[index_][traffic_class].sent.Record(size, packet_count);

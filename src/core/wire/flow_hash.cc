@@ -8,6 +8,16 @@
 #include <xxhash.h>
 
 namespace suvi {
+namespace {
+
+// Inlined, its registers would cost each IPv4 packet 14 instructions.
+[[gnu::noinline]] uint32_t HashIpv6Flow(const FlowKey& key) {
+  const std::array<uint64_t, 5> words = {key.source.high, key.source.low, key.destination.high,
+                                         key.destination.low, key.GetTransportWord()};
+  return XXH3_64bits(words.data(), sizeof words);
+}
+
+}  // namespace
 
 bool HasPorts(uint8_t protocol) {
   return protocol == IPPROTO_UDP || protocol == IPPROTO_TCP || protocol == IPPROTO_SCTP ||
@@ -25,11 +35,7 @@ FlowKey GetFlowKey(IpPacket packet) {
 }
 
 uint32_t HashFlow(const FlowKey& key) {
-  if (!key.source.is_ipv4()) {
-    const std::array<uint64_t, 5> words = {key.source.high, key.source.low, key.destination.high,
-                                           key.destination.low, key.GetTransportWord()};
-    return XXH3_64bits(words.data(), sizeof words);
-  }
+  if (!key.source.is_ipv4()) return HashIpv6Flow(key);
   const std::array<uint64_t, 2> words = {uint64_t{key.source.ipv4()} << 32 | key.destination.ipv4(),
                                          key.GetTransportWord()};
   return XXH3_64bits(words.data(), sizeof words);

@@ -43,11 +43,11 @@ uint64_t CountLosses(const Counters& counters, LossReason reason) {
 // nothing while it is in a system call or asleep.
 std::unique_ptr<SwitchCounters> CopyCounters(const SwitchCounters& counters) {
   constexpr int kMaxAttemptCount = 10'000;
-  auto copy = std::make_unique<SwitchCounters>();
+  std::unique_ptr<SwitchCounters> copy;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     const uint64_t commit_count = counters.commits.count.Get();
     std::atomic_thread_fence(std::memory_order_acquire);
-    *copy = counters;
+    copy = std::make_unique<SwitchCounters>(counters);
     std::atomic_thread_fence(std::memory_order_acquire);
     if (counters.commits.count.Get() != commit_count) continue;
     copy->RedoLastCommit();

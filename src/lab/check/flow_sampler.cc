@@ -18,8 +18,8 @@ void KeepLargestFlows(std::vector<SampledFlow>& flows, size_t max_count) {
 void FlowSampler::HandleSample(const HeaderSample& sample) {
   const Duration time = sample.time - fabric_.start_time;
   if (sample.visited_count != 1 || time < Duration::zero()) return;
-  SampledFlow& flow =
-      flows_.try_emplace(sample.flow, SampledFlow{.key = sample.flow, .begin = time}).first->second;
+  const FlowKey key = sample.GetFlow();
+  SampledFlow& flow = flows_.try_emplace(key, SampledFlow{.key = key, .begin = time}).first->second;
   flow.traffic_class = sample.traffic_class;
   ++flow.sample_count;
   flow.estimated_bytes +=

@@ -39,7 +39,8 @@ class ClassResultsTest : public testing::Test {
                 uint16_t port) {
     run.Send(path, next_hop, "tor-1-0", 1, [&](HeaderSample& sample) {
       sample.traffic_class = kBulkClass;
-      sample.flow = {0x0a000001, 0x0a000002, port, 80, IPPROTO_TCP};
+      if (sample.visited_count == 1)
+        sample.SetFlow({0x0a000001, 0x0a000002, port, 80, IPPROTO_TCP});
       sample.byte_count = 1000;
     });
   }
