@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Times `suvi apply` for one link's rate and for one prefix, on an idle fabric.
+"""Times `suvi apply` for a link's rate, a prefix and a setting that needs handovers, on an idle fabric.
 
-Further arguments go to `suvi generate`.
+Further arguments go to `suvi generate`. REPEATS (default 3) counts the rounds, and HANDOVERS=1 adds
+the setting.
 """
 
 import json
@@ -14,7 +15,7 @@ from pathlib import Path
 
 SUVI = os.environ.get("SUVI", str(Path(__file__).resolve().parents[1] / "build/bin/suvi"))
 TARGET_S = 1
-CHANGES = {"halve a link's rate": 'links: [{link: "tor-0-0:agg-0-0", rate: 2.5Mbit}]',
+CHANGES = {"slow a link": 'links: [{link: "tor-0-0:agg-0-0", rate: 500kbit}]',
            "restore it": "",
            "add a prefix": "hosts: [{host: 0, prefixes: [10.1.0.0/16]}]",
            "move it": "hosts: [{host: 9, prefixes: [10.1.0.0/16]}]",
@@ -30,7 +31,7 @@ def list_pids() -> set[int]:
 
 
 def main() -> int:
-    text = run_suvi("generate", "--preset=reference", "--link-rate=5Mbit", *sys.argv[1:])
+    text = run_suvi("generate", *(sys.argv[1:] or ["--preset=reference"]))
     longest_s = 0.0
     with tempfile.TemporaryDirectory() as directory:
         os.environ["SUVI_RUN_DIR"] = directory + "/run"
@@ -38,7 +39,8 @@ def main() -> int:
         path.write_text(text)
         try:
             run_suvi("up", path)
-            for name, section in 3 * list(CHANGES.items()):
+            print("probe_period", json.loads(run_suvi("status", "--json"))["probe_period_s"], "s")
+            for name, section in int(os.environ.get("REPEATS", 3)) * list(CHANGES.items()):
                 path.write_text(text + section)
                 pids, start_time = list_pids(), time.monotonic()
                 output = run_suvi("apply", path)
@@ -46,6 +48,11 @@ def main() -> int:
                 longest_s = max(longest_s, duration_s)
                 print(f"{name}: {duration_s:.2f} s (target {TARGET_S}), {output.count(' updated')} "
                       f"switches updated, {len(pids - list_pids())} replaced", flush=True)
+            if os.environ.get("HANDOVERS"):
+                start_time = time.monotonic()
+                output = run_suvi("apply", path, "--set=hold_timeout=7s")
+                print(f"change hold_timeout: {time.monotonic() - start_time:.1f} s, "
+                      f"{output.count(' reconfigured')} handovers")
         finally:
             run_suvi("down")
     return int(longest_s > TARGET_S)

@@ -39,10 +39,17 @@ ControlClient::ControlClient(const std::filesystem::path& run_directory,
 }
 
 nlohmann::json ControlClient::SendRequest(const nlohmann::json& request) {
+  WriteRequest(request);
+  return ReadResponse();
+}
+
+void ControlClient::WriteRequest(const nlohmann::json& request) {
   const std::string request_line = request.dump() + '\n';
   CheckTransfer(TEMP_FAILURE_RETRY(
       send(socket_.get(), request_line.data(), request_line.size(), MSG_NOSIGNAL)));
+}
 
+nlohmann::json ControlClient::ReadResponse() {
   // Peeking leaves the records that follow a capture's response in the socket.
   std::string line;
   std::array<char, 16384> buffer;

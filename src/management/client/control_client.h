@@ -25,6 +25,9 @@ class ControlClient {
   // Returns the response. Throws OperationError on a timeout, as for a paused switch, or if the
   // response is an error.
   nlohmann::json SendRequest(const nlohmann::json& request);
+  // Its two halves, for a caller that asks many switches at once.
+  void WriteRequest(const nlohmann::json& request);
+  nlohmann::json ReadResponse();
 
   // The connection, positioned after the response.
   [[nodiscard]] const FileDescriptor& connection() const { return socket_; }

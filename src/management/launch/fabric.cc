@@ -57,12 +57,12 @@ void CreateSwitchFiles(const fs::path& directory, const SwitchConfig& config,
 }
 
 // The manifest appears last and whole, so Open never sees a partial fabric.
-void WriteManifest(const fs::path& directory, const Topology& topology,
+void WriteManifest(const fs::path& directory, const TopologyTexts& texts,
                    std::span<const SwitchConfig> local_configs,
-                   const std::vector<std::vector<int>>& cpus, const Topology& applied_file) {
-  nlohmann::json manifest = {{"topology", FormatTopologyJson(topology)}, {"cpus", cpus}};
+                   const std::vector<std::vector<int>>& cpus) {
+  nlohmann::json manifest = {{"topology", texts.topology}, {"cpus", cpus}};
   for (const SwitchConfig& config : local_configs) manifest["switches"].push_back(config.id);
-  manifest["applied_file"] = FormatTopologyJson(applied_file);
+  manifest["applied_file"] = texts.file;
   const fs::path temporary_path = directory / "fabric.partial";
   if (!local_configs.empty() && local_configs.front().graph) {
     const Bytes graph = local_configs.front().graph->bytes();
@@ -130,12 +130,16 @@ Fabric::Fabric(fs::path directory, Topology topology, std::vector<SwitchId> loca
 }
 
 Fabric Fabric::Open(const fs::path& run_directory) {
+  return ReadManifest(GetDirectory(run_directory));
+}
+
+fs::path Fabric::GetDirectory(const fs::path& run_directory) {
   const auto directory = FindFabricDirectory(run_directory);
   if (!directory || !fs::exists(*directory / kManifestFileName)) {
     throw OperationError(
         fmt::format("no fabric is up in {}; start one with `suvi up`", run_directory.string()));
   }
-  return ReadManifest(*directory);
+  return *directory;
 }
 
 Fabric Fabric::ReadManifest(const fs::path& directory, bool skips_unknown_settings) {
@@ -146,6 +150,7 @@ Fabric Fabric::ReadManifest(const fs::path& directory, bool skips_unknown_settin
   Fabric fabric(directory, ParseTopologyJson(topology), manifest.at("switches"),
                 manifest.at("cpus"));
   fabric.manifest_id_ = manifest_id;
+  fabric.texts_ = {topology, manifest.value("applied_file", topology)};
   return fabric;
 }
 
@@ -156,11 +161,12 @@ Fabric Fabric::Create(const fs::path& directory, const Topology& topology, const
   RunOnThreads(CountStartThreads(local_configs.size()), local_configs.size(),
                [&](size_t index) { CreateSwitchFiles(directory, local_configs[index], revision); });
   CreateActionLog(directory);
-  WriteManifest(directory, topology, local_configs, cpus, file);
+  WriteManifest(directory, {FormatTopologyJson(topology), FormatTopologyJson(file)}, local_configs,
+                cpus);
   return ReadManifest(directory);
 }
 
-Fabric Fabric::StoreTopology(const Topology& topology, const Topology& file,
+Fabric Fabric::StoreTopology(const Topology& topology, const TopologyTexts& texts,
                              std::span<const SwitchConfig> local_configs) const {
   std::vector<SwitchId> ids;
   for (const SwitchConfig& config : local_configs) ids.push_back(config.id);
@@ -176,8 +182,10 @@ Fabric Fabric::StoreTopology(const Topology& topology, const Topology& file,
     const SwitchProcess process(directory_, config.name);
     if (id || process.IsAlive() || fs::exists(directory_ / GetCustodyFileName(config.name))) {
       const fs::path path = directory_ / GetStateFileName(config.name);
-      MemoryMap::GrowFile(path,
-                          SharedState(MemoryMap::OpenFile(path).bytes()).GetRequiredSize(config));
+      const size_t size =
+          id ? GetSharedState(*id).GetRequiredSize(config)
+             : SharedState(MemoryMap::OpenFile(path).bytes()).GetRequiredSize(config);
+      if (size > fs::file_size(path)) MemoryMap::GrowFile(path, size);
     } else {
       process.RemoveFiles();
       CreateSwitchFiles(directory_, config, revision);
@@ -188,8 +196,11 @@ Fabric Fabric::StoreTopology(const Topology& topology, const Topology& file,
   }
   ApplyChange(
       {.kind = ChangeKind::kTopologyStored, .value = ToSeconds(topology.settings.hold_timeout)},
-      [&] { WriteManifest(directory_, topology, local_configs, cpus, file); });
-  return ReadManifest(directory_);
+      [&] { WriteManifest(directory_, texts, local_configs, cpus); });
+  Fabric fabric(directory_, topology, ids, cpus);
+  fabric.manifest_id_ = ReadManifestId(directory_);
+  fabric.texts_ = texts;
+  return fabric;
 }
 
 bool Fabric::HasPreviousTopology() const {
@@ -207,16 +218,12 @@ std::optional<Fabric> Fabric::FindPreviousFabric() const {
   return Fabric(directory_, topology, ids, std::vector<std::vector<int>>(ids.size()));
 }
 
-void Fabric::ForgetPreviousTopology() const {
-  if (const std::optional<Fabric> previous = FindPreviousFabric()) LogPorts(*previous);
+void Fabric::ForgetPreviousTopology(const Fabric& previous) const {
+  LogPorts(previous);
   fs::remove(directory_ / kPreviousManifestFileName);
 }
 
-Topology Fabric::ReadAppliedFile() const {
-  const auto manifest = nlohmann::json::parse(ReadTextFile(directory_ / kManifestFileName));
-  return ParseTopologyJson(
-      manifest.value("applied_file", manifest.at("topology").get<std::string>()));
-}
+Topology Fabric::ReadAppliedFile() const { return ParseTopologyJson(texts_.file); }
 
 void Fabric::Reopen() {
   manifest_id_ = ReadManifestId(directory_);

@@ -39,6 +39,13 @@ struct LinkEndSnapshot {
 // For a dead switch. Before its next start, the gauges would show the new process as ready.
 void ClearGauges(SwitchCounters& counters);
 
+// FormatTopologyJson of a fabric's topology, and of the file that it was derived from. On a large
+// fabric each conversion takes longer than most commands, so the texts are passed on.
+struct TopologyTexts {
+  std::string topology;
+  std::string file;
+};
+
 // A handle: it holds no descriptor, and destroying it stops nothing. Any number of processes and
 // threads may use one fabric at once. A SwitchId or HostIndex parameter must be local, or, for
 // a method that only reads, *visible*: local or with a report; see inspect/inspector.h.
@@ -46,6 +53,8 @@ class Fabric {
  public:
   // Throws OperationError if no fabric is up in `run_directory`.
   static Fabric Open(const std::filesystem::path& run_directory);
+  // The directory() of that fabric, without its cost.
+  static std::filesystem::path GetDirectory(const std::filesystem::path& run_directory);
 
   // Writes the files of a new fabric into the empty `directory`, and starts no process. `cpus`
   // lists the processors of each local switch. `file` is `topology` with its `auto` settings
@@ -54,13 +63,14 @@ class Fabric {
                        const Topology& file, std::span<const SwitchConfig> local_configs,
                        const std::vector<std::vector<int>>& cpus);
 
-  // Makes `topology` that of the fabric in one atomic step, and returns the new handle. `file` is
-  // what it was derived from. It creates the files of new local switches and enlarges the state
+  // Makes `topology` that of the fabric in one atomic step, and returns the new handle.
+  // It creates the files of new local switches and enlarges the state
   // files of the others, but touches no process. A switch that still runs or has its custody file
   // is not new. The caller must hold the DirectoryLock.
-  [[nodiscard]] Fabric StoreTopology(const Topology& topology, const Topology& file,
+  [[nodiscard]] Fabric StoreTopology(const Topology& topology, const TopologyTexts& texts,
                                      std::span<const SwitchConfig> local_configs) const;
-  // Returns the `file` of the last StoreTopology, or else that of Create.
+  [[nodiscard]] const TopologyTexts& texts() const { return texts_; }
+  // Parses texts().file.
   [[nodiscard]] Topology ReadAppliedFile() const;
   // For a supervisor, which outlasts upgrades: opens the current topology without the settings that
   // this release does not know. If it throws, the handle is unchanged, but no longer outdated.
@@ -73,8 +83,9 @@ class Fabric {
   // still carry traffic. A switch whose files are gone is not local in the result.
   [[nodiscard]] std::optional<Fabric> FindPreviousFabric() const;
   [[nodiscard]] bool HasPreviousTopology() const;
-  // Call it when every local switch has the stored topology.
-  void ForgetPreviousTopology() const;
+  // Call it when every local switch has the stored topology. `previous` has the topology that
+  // FindPreviousFabric would return.
+  void ForgetPreviousTopology(const Fabric& previous) const;
   // Whether the fabric has got another topology since this handle was opened.
   [[nodiscard]] bool IsOutdated() const;
 
@@ -200,6 +211,7 @@ class Fabric {
   std::vector<std::optional<MemoryMap>> state_maps_;
   std::vector<std::vector<int>> cpus_;
   std::string manifest_id_;
+  TopologyTexts texts_;
   std::map<SwitchId, SwitchReport> reports_;
 };
 

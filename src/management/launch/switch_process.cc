@@ -89,10 +89,10 @@ int RunChild(void* argument) {
 }  // namespace
 
 std::vector<std::string> SwitchProcess::ListNames(const std::filesystem::path& directory) {
+  const std::string extension = GetStateFileName("");
   std::vector<std::string> names;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    std::string name = entry.path().stem();
-    if (entry.path().filename() == GetStateFileName(name)) names.push_back(std::move(name));
+    if (entry.path().native().ends_with(extension)) names.push_back(entry.path().stem());
   }
   return names;
 }

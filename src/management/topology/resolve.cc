@@ -90,23 +90,6 @@ double CountPortsOfBusiestMachine(const Topology& topology, double remote_link_w
   return largest_count;
 }
 
-// Returns the number of links from each switch to its nearest ToR.
-std::vector<int> ComputeTiers(const Topology& topology) {
-  std::vector<int> tiers(topology.switches.size());
-  std::vector<SwitchId> order(topology.addresses.rack_count());
-  std::iota(order.begin(), order.end(), 0);
-  for (size_t index = 0; index < order.size(); ++index) {
-    const SwitchId id = order[index];
-    for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
-      const SwitchId neighbor = GetNeighbor(topology, id, port);
-      if (neighbor < topology.addresses.rack_count() || tiers[neighbor] != 0) continue;
-      tiers[neighbor] = tiers[id] + 1;
-      order.push_back(neighbor);
-    }
-  }
-  return tiers;
-}
-
 // Returns the plane of each switch, in the order of the planes' first switches. ToRs have -1.
 std::vector<int> ComputePlanes(const Topology& topology) {
   const size_t rack_count = topology.addresses.rack_count();
@@ -260,6 +243,22 @@ Settings ResolveSettings(const Topology& topology, double core_count) {
 
 Duration ComputeRoundTrip(const Topology& topology) {
   return ComputeRecordRoundTrip(topology, topology.settings.host_mtu);
+}
+
+std::vector<int> ComputeTiers(const Topology& topology) {
+  std::vector<int> tiers(topology.switches.size());
+  std::vector<SwitchId> order(topology.addresses.rack_count());
+  std::iota(order.begin(), order.end(), 0);
+  for (size_t index = 0; index < order.size(); ++index) {
+    const SwitchId id = order[index];
+    for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
+      const SwitchId neighbor = GetNeighbor(topology, id, port);
+      if (neighbor < topology.addresses.rack_count() || tiers[neighbor] != 0) continue;
+      tiers[neighbor] = tiers[id] + 1;
+      order.push_back(neighbor);
+    }
+  }
+  return tiers;
 }
 
 int ComputeTopTier(const Topology& topology) { return std::ranges::max(ComputeTiers(topology)); }

@@ -27,6 +27,8 @@ Duration ComputeRoundTrip(const Topology& topology);
 uint32_t ResolveMaxRunPacketCount(const Topology& topology);
 // Returns SwitchConfig::top_tier.
 int ComputeTopTier(const Topology& topology);
+// Returns the number of links from each switch to its nearest ToR.
+std::vector<int> ComputeTiers(const Topology& topology);
 // Returns SwitchConfig::send_group_count.
 int ResolveSendGroupCount(const Topology& topology);
 

@@ -1,5 +1,7 @@
 #include "management/launch/apply/config_files.h"
 
+#include <sys/stat.h>
+
 #include "base/parallel.h"
 #include "base/text_file.h"
 #include "daemon/control/switch_config_json.h"
@@ -21,20 +23,26 @@ ConfigFileReader::ConfigFileReader(const Fabric& fabric) : directory_(fabric.dir
   for (const SwitchId id : fabric.local_switches())
     entries.push_back(files_.try_emplace(fabric.topology().switches[id].name).first);
   RunOnThreads(CountStartThreads(entries.size()), entries.size(),
-               [&](size_t index) { UpdateFile(entries[index]->first, entries[index]->second); });
+               [&](size_t index) { UpdateEntry(entries[index]->first, entries[index]->second); });
 }
 
 const ConfigFile& ConfigFileReader::ReadFile(const std::string& name) {
-  ConfigFile& file = files_[name];
-  UpdateFile(name, file);
-  return file;
+  Entry& entry = files_[name];
+  UpdateEntry(name, entry);
+  return entry.file;
 }
 
-void ConfigFileReader::UpdateFile(const std::string& name, ConfigFile& file) const {
-  std::string text = ReadTextFile(directory_ / GetConfigFileName(name));
-  if (!text.empty() && text == file.text) return;
-  file.config = ParseSwitchConfigJson(text);
-  file.text = std::move(text);
+void ConfigFileReader::UpdateEntry(const std::string& name, Entry& entry) const {
+  const std::string path = directory_.native() + '/' + GetConfigFileName(name);
+  struct stat status = {};
+  const bool exists = stat(path.c_str(), &status) == 0;
+  const decltype(entry.version) version(status.st_ino, status.st_ctim.tv_sec,
+                                        status.st_ctim.tv_nsec);
+  if (exists && version == entry.version) return;
+  std::string text = ReadTextFile(path);
+  entry.file.config = ParseSwitchConfigJson(text);
+  entry.file.text = std::move(text);
+  entry.version = version;
 }
 
 }  // namespace suvi

@@ -21,15 +21,21 @@ class ConfigFileReader {
   // Parses the files of the local switches in parallel.
   explicit ConfigFileReader(const Fabric& fabric);
 
-  // Always reads the file, and parses it only if it has changed. The result is valid until the next
+  // Reads the file only if it has been replaced. The result is valid until the next
   // call with `name`.
   const ConfigFile& ReadFile(const std::string& name);
 
  private:
-  void UpdateFile(const std::string& name, ConfigFile& file) const;
+  struct Entry {
+    ConfigFile file;
+    // The inode, and the seconds and nanoseconds of its last change.
+    std::tuple<ino_t, int64_t, int64_t> version;
+  };
+
+  void UpdateEntry(const std::string& name, Entry& entry) const;
 
   std::filesystem::path directory_;
-  std::map<std::string, ConfigFile> files_;
+  std::map<std::string, Entry> files_;
 };
 
 }  // namespace suvi

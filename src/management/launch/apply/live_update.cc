@@ -1,8 +1,6 @@
 #include "management/launch/apply/live_update.h"
 
-#include <absl/cleanup/cleanup.h>
-
-#include <atomic>
+#include <deque>
 #include <future>
 #include <nlohmann/json.hpp>
 
@@ -12,21 +10,47 @@
 namespace suvi {
 namespace {
 
-// A switch answers at the end of its next batch, so the threads mostly sleep.
-constexpr size_t kMaxThreadCount = 64;
+constexpr size_t kThreadCount = 16;
 
-bool UpdateSwitch(const Fabric& fabric, const ConfigFile& file, Duration timeout) try {
-  const std::filesystem::path path = fabric.directory() / GetUpdateFileName(file.config.name);
-  const absl::Cleanup remove_file = [&] { unlink(path.c_str()); };
-  WriteTextFile(path, file.text);
-  return ControlClient(fabric.directory(), file.config.label, timeout)
-      .SendRequest({{"command", "reconfigure"}})
-      .at("is_applied");
-} catch (const ControlConnectionError&) {
-  return false;
-} catch (const OperationError& error) {
-  throw OperationError(file.config.name + ": " + error.what());
-}
+// A request that has been sent. Destroying it earlier than Finish withdraws it.
+class PendingUpdate {
+ public:
+  PendingUpdate(const Fabric& fabric, const ConfigFile& file)
+      : fabric_(fabric),
+        file_(file),
+        path_(fabric.directory() / GetUpdateFileName(file.config.name)) {}
+  PendingUpdate(const PendingUpdate&) = delete;
+  PendingUpdate& operator=(const PendingUpdate&) = delete;
+  ~PendingUpdate() { unlink(path_.c_str()); }
+
+  void Begin(Duration timeout) {
+    RunStep([&] {
+      WriteTextFile(path_, file_.text);
+      client_.emplace(fabric_.directory(), file_.config.label, timeout);
+      client_->WriteRequest({{"command", "reconfigure"}});
+    });
+  }
+  void Finish(std::set<SwitchId>& updated_ids) {
+    RunStep([&] {
+      if (client_ && client_->ReadResponse().at("is_applied")) updated_ids.insert(file_.config.id);
+    });
+  }
+
+ private:
+  // A switch that is dead, or dies, stays outdated.
+  void RunStep(const std::function<void()>& step) try {
+    step();
+  } catch (const ControlConnectionError&) {
+    client_.reset();
+  } catch (const OperationError& error) {
+    throw OperationError(file_.config.name + ": " + error.what());
+  }
+
+  const Fabric& fabric_;
+  const ConfigFile& file_;
+  std::filesystem::path path_;
+  std::optional<ControlClient> client_;
+};
 
 }  // namespace
 
@@ -37,18 +61,24 @@ std::set<SwitchId> UpdateRunningSwitches(Transaction& transaction,
   const Duration timeout = std::max<Duration>(
       std::chrono::seconds(5),
       kDeadIntervalPeriods * fabric.topology().settings.max_probe_period.value());
-  std::atomic<size_t> next_index = 0;
-  const auto update_switches = [&] {
+  // A switch answers at the end of its next batch, so many requests must wait at once.
+  const auto update_switches = [&](size_t first_index) {
     std::set<SwitchId> ids;
-    for (size_t index = next_index++; index < files.size(); index = next_index++) {
-      if (UpdateSwitch(fabric, *files[index], timeout)) ids.insert(files[index]->config.id);
+    std::deque<PendingUpdate> updates;
+    for (size_t index = first_index; index < files.size(); index += kThreadCount) {
+      if (updates.size() == kMaxPendingUpdateCount / kThreadCount) {
+        updates.front().Finish(ids);
+        updates.pop_front();
+      }
+      updates.emplace_back(fabric, *files[index]).Begin(timeout);
     }
+    for (PendingUpdate& update : updates) update.Finish(ids);
     return ids;
   };
-  std::vector<std::future<std::set<SwitchId>>> results(std::min(files.size(), kMaxThreadCount));
+  std::vector<std::future<std::set<SwitchId>>> results(std::min(files.size(), kThreadCount));
   // Under a limit on tasks, this thread does the work.
-  for (auto& result : results)
-    result = std::async(std::launch::async | std::launch::deferred, update_switches);
+  for (size_t index = 0; index < results.size(); ++index)
+    results[index] = std::async(std::launch::async | std::launch::deferred, update_switches, index);
   std::set<SwitchId> ids;
   for (auto& result : results) {
     // The wait renews the transaction's drains.

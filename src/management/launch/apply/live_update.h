@@ -8,6 +8,9 @@
 
 namespace suvi {
 
+// Each has a descriptor, of the usual limit of 1,024, and a temporary file.
+inline constexpr size_t kMaxPendingUpdateCount = 512;
+
 // Offers each of `files` to its local switch, all in parallel. Returns the ids of the switches
 // that have taken theirs. The others are unchanged: they are dead, or need a new process for it.
 // Throws OperationError, once all have answered or timed out, if one has not.

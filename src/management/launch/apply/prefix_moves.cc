@@ -73,16 +73,20 @@ void WriteEntries(std::set<SourcePermits::Entry> entries, SourcePermits& permits
 
 }  // namespace
 
-void BeginPrefixMove(const Fabric& fabric, const SwitchConfig& config, const AddressPlan& next) {
+bool BeginPrefixMove(const Fabric& fabric, const SwitchConfig& config, const AddressPlan& next) {
+  const std::vector<HostPrefix> lost_sources = ListLostSources(config.addresses, next);
+  const bool has_loss = GetPermits(fabric, config.id).is_moving() ||
+                        std::ranges::any_of(lost_sources, [&](const HostPrefix& source) {
+                          return source.host.rack == config.id;
+                        });
   std::set<SourcePermits::Entry> entries;
-  for (const auto& prefixes :
-       {ListLostSources(config.addresses, next), ListLostSources(next, config.addresses)}) {
+  for (const auto& prefixes : {lost_sources, ListLostSources(next, config.addresses)}) {
     for (const auto& [address, length, host] : prefixes) {
       if (host.rack != config.id) continue;
       entries.insert({address, static_cast<uint16_t>(length), host.port});
     }
   }
-  if (entries.empty()) return;
+  if (entries.empty()) return has_loss;
   SwitchCounters& counters = fabric.GetSharedState(config.id).counters();
   SourcePermits& permits = counters.source_permits;
   for (size_t index = 0; index < permits.entry_count.Get(); ++index) {
@@ -94,11 +98,7 @@ void BeginPrefixMove(const Fabric& fabric, const SwitchConfig& config, const Add
   }
   WriteEntries(std::move(entries), permits);
   if (!permits.is_moving()) permits.step_count.Add();
-}
-
-bool HasMovingPrefixes(const Fabric& fabric) {
-  return std::ranges::any_of(fabric.local_switches(),
-                             [&](SwitchId id) { return GetPermits(fabric, id).is_moving(); });
+  return has_loss;
 }
 
 void EndPrefixMoves(const Fabric& fabric) {

@@ -185,8 +185,7 @@ FileDescriptor Reconfiguration::ReserveSpace(size_t rollback_size) const {
 
 void Reconfiguration::Apply(const Rollout::ProgressHandler& on_progress) {
   const SwitchConfig running = ReadFirstConfig(fabric_);
-  Rollout rollback(transaction_, fabric_.topology(), fabric_.ReadAppliedFile(),
-                   {running.key, running.second_key}, /*is_forced=*/true, &rollout_);
+  Rollout rollback(&rollout_, {running.key, running.second_key});
   FileDescriptor reserve = ReserveSpace(rollback.EstimateTemporarySize());
   std::string cause;
   try {

@@ -1,25 +1,28 @@
 #include "management/launch/apply/rollout.h"
 
 #include <csignal>
+#include <list>
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/parallel.h"
 #include "base/text_file.h"
 #include "core/config/values.h"
 #include "core/custody/custody_layout.h"
 #include "daemon/control/switch_config_json.h"
 #include "daemon/holder/holder_requests.h"
 #include "management/client/control_client.h"
+#include "management/launch/apply/handover_waves.h"
 #include "management/launch/apply/live_update.h"
 #include "management/launch/apply/port_changes.h"
 #include "management/launch/apply/prefix_moves.h"
 #include "management/launch/apply/switch_moves.h"
+#include "management/launch/cpu_assignment.h"
 #include "management/launch/generation.h"
 #include "management/launch/host_namespace.h"
 #include "management/launch/maintenance/handover.h"
 #include "management/launch/maintenance/last_path.h"
 #include "management/launch/maintenance/maintenance.h"
-#include "management/launch/maintenance/process_replacement.h"
 #include "management/topology/config_json.h"
 #include "management/topology/resolve.h"
 #include "management/topology/topology_change.h"
@@ -91,32 +94,58 @@ std::vector<SwitchConfig> ListRunningConfigs(const Fabric& fabric) {
   return configs;
 }
 
-Rollout::Rollout(Transaction& transaction, Topology target, Topology file, const FabricKeys& keys,
-                 bool is_forced, const Rollout* undone)
+struct Rollout::Handover {
+  Handover(Transaction& transaction, const SwitchConfig& next_config)
+      : config(next_config), replacement(transaction, config.id) {}
+
+  const SwitchConfig& config;
+  ProcessReplacement replacement;
+  SwitchConfig previous_config;
+  // When its links had returned.
+  TimePoint link_time;
+};
+
+Rollout::Rollout(Transaction& transaction, Topology target, const Topology& file,
+                 const FabricKeys& keys, bool is_forced)
     : transaction_(transaction),
       target_(std::move(target)),
-      file_(std::move(file)),
+      keys_(keys),
       is_forced_(is_forced),
+      undone_(nullptr),
+      revision_(ChooseRevision(fabric(), target_)) {
+  RecordMoves(fabric().topology(), revision_.generation, target_);
+  const std::array<std::function<void()>, 4> tasks = {
+      [&] { FormatFiles(); }, [&] { texts_.topology = FormatTopologyJson(target_); },
+      [&] { texts_.file = FormatTopologyJson(file); },
+      [&] { running_files_ = std::make_shared<ConfigFileReader>(fabric()); }};
+  RunOnThreads(CountStartThreads(target_.switches.size()), tasks.size(),
+               [&](size_t index) { tasks[index](); });
+}
+
+Rollout::Rollout(const Rollout* undone, const FabricKeys& keys)
+    : transaction_(undone->transaction_),
+      target_(fabric().topology()),
+      texts_(fabric().texts()),
+      keys_(keys),
+      is_forced_(true),
       undone_(undone),
-      revision_(undone == nullptr ? ChooseRevision(fabric(), target_) : ReadRevision(fabric())) {
-  const SwitchConfig running = ReadFirstConfig(fabric());
-  if (undone_ == nullptr) RecordMoves(fabric().topology(), revision_.generation, target_);
-  std::vector<SwitchConfig> configs = MakeSwitchConfigs(target_, keys[0], keys[1]);
-  std::erase_if(configs, [&](const SwitchConfig& config) {
-    return config.endpoint.address != running.endpoint.address;
-  });
-  files_ = FormatConfigFiles(std::move(configs));
-  running_files_ =
-      undone_ != nullptr ? undone_->running_files_ : std::make_shared<ConfigFileReader>(fabric());
-  if (undone_ == nullptr) return;
+      revision_(ReadRevision(fabric())),
+      running_files_(undone->running_files_) {
   for (const SwitchId id : fabric().local_switches()) {
     previous_neighbors_[id] = ListUpNeighbors(fabric(), id);
   }
 }
 
-bool Rollout::IsTargetStored() const {
-  return FormatTopologyJson(target_) == FormatTopologyJson(fabric().topology());
+void Rollout::FormatFiles() {
+  const Ipv4Address machine =
+      fabric().topology().switches[fabric().local_switches().front()].endpoint.address;
+  std::vector<SwitchConfig> configs = MakeSwitchConfigs(target_, keys_[0], keys_[1]);
+  std::erase_if(configs,
+                [&](const SwitchConfig& config) { return config.endpoint.address != machine; });
+  files_ = FormatConfigFiles(std::move(configs));
 }
+
+bool Rollout::IsTargetStored() const { return texts_.topology == fabric().texts().topology; }
 
 bool Rollout::NeedsNewProcess(const ConfigFile& file) const {
   return IsOutdated(file) &&
@@ -165,9 +194,16 @@ std::vector<HostIndex> Rollout::ListUnfinishedTapHosts() const {
 
 size_t Rollout::EstimateTemporarySize() const {
   size_t config_size = 0;
-  for (const ConfigFile& file : files_) config_size = std::max(config_size, file.text.size());
+  size_t outdated_count = 0;
+  for (const ConfigFile& file : undone_ != nullptr ? undone_->files_ : files_) {
+    config_size = std::max(config_size, file.text.size());
+    if (!(undone_ != nullptr ? undone_ : this)->IsOutdated(file)) continue;
+    config_size = std::max(config_size, running_files_->ReadFile(file.config.name).text.size());
+    ++outdated_count;
+  }
   // The manifest has both topologies, with their quotation marks escaped.
-  return 2 * (FormatTopologyJson(target_).size() + FormatTopologyJson(file_).size()) + config_size +
+  return 2 * (texts_.topology.size() + texts_.file.size()) +
+         std::clamp<size_t>(outdated_count, 1, kMaxPendingUpdateCount) * config_size +
          kSmallFilesSize;
 }
 
@@ -195,6 +231,11 @@ size_t Rollout::EstimateGrowth() const {
 }
 
 void Rollout::Run(const ProgressHandler& on_progress) {
+  if (undone_ != nullptr) FormatFiles();
+  // The last topology that a rollout has finished.
+  std::optional<Fabric> found = fabric().FindPreviousFabric();
+  const bool is_unfinished = found.has_value();
+  const Fabric& finished = is_unfinished ? transaction_.RetainFabric(std::move(*found)) : fabric();
   for (const HostIndex host : ListUnfinishedTapHosts()) {
     if (const auto config = ReadTorConfig(fabric(), host))
       RemoveListedTap(transaction_, *config, host);
@@ -202,7 +243,7 @@ void Rollout::Run(const ProgressHandler& on_progress) {
   WaitForRemovedHosts();
   const bool has_pending_moves = undone_ == nullptr && !ListPendingMoves(fabric(), target_).empty();
   if (undone_ == nullptr) {
-    DrainUnfinishedLinks();
+    if (is_unfinished) DrainUnfinishedLinks(finished);
     DrainMovedSwitches();
   } else {
     RequireRemainingPaths(fabric());
@@ -236,27 +277,22 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     if (!has_started) throw OperationError(name + " did not start");
     on_progress(name, "started");
   }
+  bool has_previous_owner = false;
   for (const auto& [text, config] : files_) {
-    if (config.is_tor())
-      BeginPrefixMove(fabric(), running_files_->ReadFile(config.name).config, target_.addresses);
+    if (!config.is_tor()) continue;
+    has_previous_owner |=
+        BeginPrefixMove(fabric(), running_files_->ReadFile(config.name).config, target_.addresses);
   }
-  ReplacementTimes replacement_times;
-  const std::vector<const ConfigFile*> outdated_files = UpdateSwitchesInPlace(on_progress);
-  // ToRs come last, so that a new rack is reachable when they begin to accept packets for it.
-  for (size_t index = outdated_files.size(); index-- > 0;) {
-    const SwitchConfig& config = outdated_files[index]->config;
-    ReconfigureSwitch(config);
-    on_progress(config.name, "reconfigured");
-    if (undone_ == nullptr && replaced_names_.contains(config.name))
-      replacement_times[config.id] = GetMonotonicTime();
-    RequireRunningProcesses(transaction_, replacement_times);
+  for (const auto& wave : PlanHandoverWaves(target_, UpdateSwitchesInPlace(on_progress))) {
+    ReconfigureWave(wave, on_progress);
+    RequireRunningProcesses(transaction_, replacement_times_);
   }
   transaction_.ClearDrainChecks();
-  if (HasMovingPrefixes(fabric())) {
+  if (has_previous_owner) {
     transaction_.SleepFor(kReplyPeriods * files_.front().config.probe_period() +
                           files_.front().config.round_trip);
-    EndPrefixMoves(fabric());
   }
+  EndPrefixMoves(fabric());
   if (!are_namespaces_complete) {
     WaitForAcceptedPackets(transaction_);
     const DirectoryLock namespace_lock = transaction_.LockDirectory();
@@ -268,7 +304,7 @@ void Rollout::Run(const ProgressHandler& on_progress) {
   for (const SwitchId id : fabric().local_switches())
     fabric().GetSharedState(id).ForgetRemovedLinks();
   PublishRevision(fabric(), revision_);
-  fabric().ForgetPreviousTopology();
+  fabric().ForgetPreviousTopology(finished);
   // The revision makes the switches flood the moves. No stop request may roll that back.
   if (has_pending_moves) std::this_thread::sleep_for(GetSettleTime(fabric(), {}));
 }
@@ -279,11 +315,8 @@ void Rollout::PublishChange(const Fabric& changed) const {
   PublishRevision(changed, revision);
 }
 
-void Rollout::DrainUnfinishedLinks() {
-  std::optional<Fabric> found = fabric().FindPreviousFabric();
-  if (!found) return;
+void Rollout::DrainUnfinishedLinks(const Fabric& previous) {
   PublishChange(fabric());
-  const Fabric& previous = transaction_.RetainFabric(std::move(*found));
   std::vector<uint32_t> links = ListMissingLinks(previous.topology(), target_);
   // Unless the target restores an unfinished link, its other removals are checked in the stored
   // topology, which also has the links that were added since `previous`.
@@ -320,9 +353,10 @@ void Rollout::WaitForRemovedHosts() {
 void Rollout::RemoveUnlistedSwitches(const ProgressHandler& on_progress) const {
   const fs::path& directory = fabric().directory();
   std::vector<std::string> names = SwitchProcess::ListNames(directory);
-  for (const SwitchId id : fabric().local_switches()) {
-    std::erase(names, fabric().topology().switches[id].name);
-  }
+  std::set<std::string_view> listed_names;
+  for (const SwitchId id : fabric().local_switches())
+    listed_names.insert(fabric().topology().switches[id].name);
+  std::erase_if(names, [&](const std::string& name) { return listed_names.contains(name); });
   for (const std::string& name : std::vector(names)) {
     const bool is_alive = SwitchProcess(directory, name).IsAlive();
     if (!is_alive && CountStoredPackets(directory, name, 0) == 0) continue;
@@ -358,7 +392,7 @@ Duration Rollout::StoreTarget() {
   std::vector<SwitchConfig> configs;
   configs.reserve(files_.size());
   for (const ConfigFile& file : files_) configs.push_back(file.config);
-  transaction_.SetFabric(previous.StoreTopology(target_, file_, configs));
+  transaction_.SetFabric(previous.StoreTopology(target_, texts_, configs));
   PublishChange(previous);
   PublishChange(fabric());
   return settle_time;
@@ -386,50 +420,105 @@ void Rollout::DrainMovedSwitches() {
   if (!links.empty()) transaction_.SleepFor(LeaseLinkDrains(transaction_, fabric(), links));
 }
 
-std::vector<const ConfigFile*> Rollout::UpdateSwitchesInPlace(const ProgressHandler& on_progress) {
+std::vector<SwitchId> Rollout::UpdateSwitchesInPlace(const ProgressHandler& on_progress) {
   std::vector<const ConfigFile*> outdated_files;
   for (const ConfigFile& file : files_) {
     if (IsOutdated(file)) outdated_files.push_back(&file);
   }
   const std::set<SwitchId> updated_ids = UpdateRunningSwitches(transaction_, outdated_files);
   for (const SwitchId id : updated_ids) on_progress(target_.switches[id].name, "updated");
-  std::erase_if(outdated_files,
-                [&](const ConfigFile* file) { return updated_ids.contains(file->config.id); });
-  return outdated_files;
+  std::vector<SwitchId> ids;
+  for (const ConfigFile* file : outdated_files) {
+    if (!updated_ids.contains(file->config.id)) ids.push_back(file->config.id);
+  }
+  return ids;
 }
 
-void Rollout::ReconfigureSwitch(const SwitchConfig& config) {
-  ProcessReplacement replacement(transaction_, config.id);
+void Rollout::ReconfigureWave(std::span<const SwitchId> ids, const ProgressHandler& on_progress) {
+  std::list<Handover> handovers;
+  std::string first_error;
+  // Returns false, and has undone the handover, if `step` fails.
+  const auto try_step = [&](Handover& handover, const std::function<void()>& step) {
+    try {
+      step();
+      return true;
+    } catch (const std::exception& error) {
+      const std::string message = UndoHandover(handover, error);
+      if (first_error.empty()) first_error = message;
+      return false;
+    }
+  };
+  for (const SwitchId id : ids) {
+    if (!first_error.empty()) break;
+    const auto file =
+        std::ranges::find(files_, id, [](const auto& entry) { return entry.config.id; });
+    Handover& handover = handovers.emplace_back(transaction_, file->config);
+    bool has_process = false;
+    if (!try_step(handover,
+                  [&] {
+                    has_process = PrepareHandover(handover);
+                    if (!has_process) return on_progress(handover.config.name, "reconfigured");
+                    handover.replacement.StartProcess(SwitchProgram::kPrevious, &handover.config);
+                    RequireOpenPorts(fabric(), id, handover.previous_config.host_ports.size());
+                  }) ||
+        !has_process) {
+      handovers.pop_back();
+    }
+  }
+  handovers.remove_if([&](Handover& handover) {
+    return !try_step(handover, [&] {
+      handover.replacement.WaitForLinks();
+      handover.link_time = GetMonotonicTime();
+    });
+  });
+  for (Handover& handover : handovers) {
+    const SwitchConfig& config = handover.config;
+    const Duration duration = kRecoveryPeriods * config.probe_period() + config.probe_round_trip;
+    if (!try_step(handover,
+                  [&] { handover.replacement.WatchProcess(duration, handover.link_time); }))
+      continue;
+    on_progress(config.name, "reconfigured");
+    if (undone_ == nullptr) replacement_times_[config.id] = handover.link_time;
+  }
+  if (!first_error.empty()) throw OperationError(first_error);
+}
+
+bool Rollout::PrepareHandover(Handover& handover) {
+  const SwitchConfig& config = handover.config;
   const SwitchProcess process = fabric().GetProcess(config.id);
   if (!process.IsAlive()) {
     RequireNoStoredPackets(fabric().directory(), config.name, config.host_ports.size());
     const bool has_died_in_rollout =
         undone_ != nullptr && undone_->replaced_names_.contains(config.name);
-    if (!has_died_in_rollout || process.IsKeptDead())
-      return replacement.ConfigureDeadSwitch(config);
+    if (!has_died_in_rollout || process.IsKeptDead()) {
+      handover.replacement.ConfigureDeadSwitch(config);
+      return false;
+    }
   } else {
-    replacement.RetainProgram();
+    handover.replacement.RetainProgram();
   }
-  const SwitchConfig previous = ReadConfig(fabric(), config.name);
+  handover.previous_config = ReadConfig(fabric(), config.name);
+  const std::vector<PortConfig>& previous_links = handover.previous_config.ports;
   for (const PortConfig& link : config.ports) {
     const auto previous_link =
-        std::ranges::find(previous.ports, link.neighbor_label, &PortConfig::neighbor_label);
-    if (previous_link != previous.ports.end() &&
+        std::ranges::find(previous_links, link.neighbor_label, &PortConfig::neighbor_label);
+    if (previous_link != previous_links.end() &&
         previous_link->neighbor_endpoint != link.neighbor_endpoint)
-      replacement.ForgetNeighbor(link.neighbor);
+      handover.replacement.ForgetNeighbor(link.neighbor);
   }
   replaced_names_.insert(config.name);
-  try {
-    replacement.StartProcess(SwitchProgram::kPrevious, &config);
-    RequireOpenPorts(fabric(), config.id, previous.host_ports.size());
-    replacement.WaitForLinks();
-    replacement.WatchProcess(kRecoveryPeriods * config.probe_period() + config.probe_round_trip);
-  } catch (const std::exception& error) {
-    // A rollback only starts a dead switch again, and never returns to the rejected configuration.
-    if (undone_ != nullptr && process.IsAlive()) throw;
-    throw OperationError(error.what() + replacement.RestorePreviousProgram(
-                                            undone_ != nullptr ? &config : &previous));
+  return true;
+}
+
+std::string Rollout::UndoHandover(Handover& handover, const std::exception& error) {
+  const SwitchConfig& config = handover.config;
+  // A rollback only starts a dead switch again, and never returns to the rejected configuration.
+  if (!replaced_names_.contains(config.name) ||
+      (undone_ != nullptr && fabric().GetProcess(config.id).IsAlive())) {
+    return error.what();
   }
+  return error.what() + handover.replacement.RestorePreviousProgram(
+                            undone_ != nullptr ? &config : &handover.previous_config);
 }
 
 void Rollout::WaitForRestoredLinks() {

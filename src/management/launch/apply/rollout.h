@@ -9,7 +9,7 @@
 #include <set>
 
 #include "management/launch/apply/config_files.h"
-#include "management/launch/maintenance/transaction.h"
+#include "management/launch/maintenance/process_replacement.h"
 #include "management/topology/fabric_key.h"
 
 namespace suvi {
@@ -20,13 +20,14 @@ class Rollout {
   using ProgressHandler =
       std::function<void(const std::string& switch_name, std::string_view action)>;
 
-  // `file` is what `target` was derived from. A rollback has the rollout that it undoes as
-  // `undone`, and is constructed before that runs. With `is_forced`, which a rollback needs, it
-  // removes links without a record of their drain. Changes nothing.
-  Rollout(Transaction& transaction, Topology target, Topology file, const FabricKeys& keys,
-          bool is_forced, const Rollout* undone = nullptr);
+  // `file` is what `target` was derived from. With `is_forced`, it removes links without a record
+  // of their drain. Changes nothing.
+  Rollout(Transaction& transaction, Topology target, const Topology& file, const FabricKeys& keys,
+          bool is_forced);
+  // A rollback: the rollout to the fabric as it is now, before `undone` runs.
+  Rollout(const Rollout* undone, const FabricKeys& keys);
 
-  // Of the target's local switches.
+  // Of the target's local switches. A rollback has them only once it runs.
   [[nodiscard]] const std::vector<ConfigFile>& files() const { return files_; }
   // What the machine has after Run.
   [[nodiscard]] TopologyRevision revision() const { return revision_; }
@@ -51,6 +52,9 @@ class Rollout {
   void Run(const ProgressHandler& on_progress);
 
  private:
+  struct Handover;
+
+  void FormatFiles();
   void RequirePathsWithoutLinks(const Fabric& previous, const std::vector<uint32_t>& links,
                                 bool is_leased = false) const;
   // Tells the other machines that the switches of `changed` may run either topology.
@@ -59,8 +63,8 @@ class Rollout {
   // Returns null unless the target has the switch, with the same label and endpoint.
   [[nodiscard]] const SwitchConfig* FindNextConfig(const SwitchConfig& running) const;
   // Checks and drains the links that the target lacks, and an unfinished rollout has left in
-  // service.
-  void DrainUnfinishedLinks();
+  // service in `previous`.
+  void DrainUnfinishedLinks(const Fabric& previous);
   void WaitForRemovedHosts();
   // Ends the switches that neither the stored topology nor the target has.
   void RemoveUnlistedSwitches(const ProgressHandler& on_progress) const;
@@ -72,13 +76,19 @@ class Rollout {
   // Waits until the traffic has left the local links of the running switches that the target moves.
   void DrainMovedSwitches();
   // Returns the switches that still are outdated.
-  std::vector<const ConfigFile*> UpdateSwitchesInPlace(const ProgressHandler& on_progress);
-  void ReconfigureSwitch(const SwitchConfig& config);
+  std::vector<SwitchId> UpdateSwitchesInPlace(const ProgressHandler& on_progress);
+  // See PlanHandoverWaves. It throws the first error once no new process is left unwatched.
+  void ReconfigureWave(std::span<const SwitchId> ids, const ProgressHandler& on_progress);
+  // Returns false if the switch stays dead, with its new configuration.
+  bool PrepareHandover(Handover& handover);
+  // After `error`. Returns the message for it.
+  std::string UndoHandover(Handover& handover, const std::exception& error);
   void WaitForRestoredLinks();
 
   Transaction& transaction_;
   Topology target_;
-  Topology file_;
+  TopologyTexts texts_;
+  FabricKeys keys_;
   bool is_forced_;
   const Rollout* undone_;
   TopologyRevision revision_;
@@ -87,6 +97,7 @@ class Rollout {
   std::shared_ptr<ConfigFileReader> running_files_;
   // The switches on which this rollout has started a new process.
   std::set<std::string> replaced_names_;
+  ReplacementTimes replacement_times_;
   // Only for a rollback: the links that were up before `undone_` ran.
   std::map<SwitchId, std::vector<SwitchId>> previous_neighbors_;
 };

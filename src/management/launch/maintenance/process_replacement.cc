@@ -202,9 +202,9 @@ void ProcessReplacement::WaitForEndOfFallback() {
                                    FormatDuration(transaction_.timeout())));
 }
 
-void ProcessReplacement::WatchProcess(Duration duration) {
+void ProcessReplacement::WatchProcess(Duration duration, TimePoint start_time) {
   duration = std::min(duration, transaction_.timeout());
-  const TimePoint end_time = GetMonotonicTime() + duration;
+  const TimePoint end_time = start_time + duration;
   const auto has_run_batch = [&] {
     return (state_.service().last_time.Get() >= end_time && !process_.HasSuccessor()) ||
            (GetMonotonicTime() >= end_time && IsPaused());

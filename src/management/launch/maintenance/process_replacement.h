@@ -35,8 +35,8 @@ class ProcessReplacement {
   // Waits for the links that the previous process had, of those that the stored topology has.
   void WaitForLinks();
   void WaitForEndOfFallback();
-  // Returns when the process has run a batch after `duration`, or is paused.
-  void WatchProcess(Duration duration);
+  // Returns when the process has run a batch `duration` after `start_time`, or is paused.
+  void WatchProcess(Duration duration, TimePoint start_time = GetMonotonicTime());
   // Call it after a failure; it begins the transaction's rollback. Returns a clause for the error
   // message that says what the switch now runs, or an empty text if its process was not replaced.
   std::string RestorePreviousProgram(const SwitchConfig* config = nullptr);

@@ -26,7 +26,7 @@ Transaction::Transaction(const std::filesystem::path& run_directory, Duration ti
                          std::function<int()> count_stop_requests)
     : timeout_(timeout),
       count_stop_requests_(std::move(count_stop_requests)),
-      directory_(Fabric::Open(run_directory).directory()),
+      directory_(Fabric::GetDirectory(run_directory)),
       directory_handle_(directory_, std::defer_lock),
       lease_duration_(kLeaseDuration) {
   const std::filesystem::path path = directory_ / kLockFileName;
