@@ -85,7 +85,7 @@ Timeline ReadTimeline(const Fabric& fabric, std::optional<SwitchId> selected_id,
                       std::optional<Duration> max_age) {
   Timeline timeline;
   // One reading for each machine keeps its rows in their exact order.
-  std::map<Ipv4Address, MachineTime> machine_times;
+  std::map<MachineAddress, MachineTime> machine_times;
   const auto add_row = [&](SwitchId id, TimePoint time, OrderedJson row) {
     const MachineTime now =
         machine_times

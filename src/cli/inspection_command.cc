@@ -29,7 +29,7 @@ OrderedJson AddUnknownSwitches(const Inspector& inspector, OrderedJson document)
 
 void WarnOfUnknownSwitches(const Inspector& inspector) {
   constexpr size_t kMaxNameCount = 4;
-  std::map<std::pair<Ipv4Address, std::string>, std::vector<std::string>> groups;
+  std::map<std::pair<MachineAddress, std::string>, std::vector<std::string>> groups;
   for (const auto& [id, reason] : inspector.unknown_switches()) {
     const TopologySwitch& node = inspector.fabric().topology().switches[id];
     groups[{node.endpoint.address, reason}].push_back(node.name);

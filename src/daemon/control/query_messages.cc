@@ -128,7 +128,7 @@ std::vector<std::string> ParseTexts(const Json& report, const char* key) {
 
 }  // namespace
 
-std::vector<uint8_t> FormatReportQuestion(const std::string& name, Ipv4Address machine,
+std::vector<uint8_t> FormatReportQuestion(const std::string& name, MachineAddress machine,
                                           uint32_t serial, ReportScope scope) {
   Json question = {{"switch", name}, {"machine", machine}, {"serial", serial}};
   if (scope.has_events) question["events"] = true;
@@ -137,7 +137,7 @@ std::vector<uint8_t> FormatReportQuestion(const std::string& name, Ipv4Address m
   return Json::to_msgpack(question);
 }
 
-std::vector<uint8_t> FormatRequestQuestion(const std::string& name, Ipv4Address machine,
+std::vector<uint8_t> FormatRequestQuestion(const std::string& name, MachineAddress machine,
                                            uint32_t serial, const Json& request) {
   return Json::to_msgpack(
       {{"switch", name}, {"machine", machine}, {"serial", serial}, {"request", request}});

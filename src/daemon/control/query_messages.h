@@ -42,10 +42,10 @@ struct SwitchReport {
 };
 
 // A switch answers the same question of one command from its cache, so each needs a new `serial`.
-std::vector<uint8_t> FormatReportQuestion(const std::string& name, Ipv4Address machine,
+std::vector<uint8_t> FormatReportQuestion(const std::string& name, MachineAddress machine,
                                           uint32_t serial, ReportScope scope);
 // `request` is one of daemon_interface.h that changes nothing.
-std::vector<uint8_t> FormatRequestQuestion(const std::string& name, Ipv4Address machine,
+std::vector<uint8_t> FormatRequestQuestion(const std::string& name, MachineAddress machine,
                                            uint32_t serial, const nlohmann::json& request);
 
 // For the switch with `config`. Any error becomes the answer.

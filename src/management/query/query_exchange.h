@@ -96,7 +96,7 @@ class QueryExchange {
   Random random_;
   uint32_t client_id_;
   QueryRoutes routes_;
-  std::map<Ipv4Address, std::vector<SwitchId>> machine_switches_;
+  std::map<MachineAddress, std::vector<SwitchId>> machine_switches_;
 
   std::vector<Query> queries_;
   size_t open_count_ = 0;

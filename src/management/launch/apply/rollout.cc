@@ -137,7 +137,7 @@ Rollout::Rollout(const Rollout* undone, const FabricKeys& keys)
 }
 
 void Rollout::FormatFiles() {
-  const Ipv4Address machine =
+  const MachineAddress machine =
       fabric().topology().switches[fabric().local_switches().front()].endpoint.address;
   std::vector<SwitchConfig> configs = MakeSwitchConfigs(target_, keys_[0], keys_[1]);
   std::erase_if(configs,

@@ -28,7 +28,7 @@ QueryClient& Inspector::GetClient() {
 void Inspector::FetchReports(std::span<const SwitchId> ids, ReportScope scope) {
   if (!covers_all_machines_) return;
   std::vector<Question> questions;
-  std::set<Ipv4Address> machines;
+  std::set<MachineAddress> machines;
   for (const SwitchId id : ids) {
     if (fabric_.IsLocal(id)) continue;
     const TopologySwitch& node = fabric_.topology().switches[id];
