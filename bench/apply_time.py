@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times `suvi apply` for a link's rate, a prefix and a setting that needs handovers, on an idle fabric.
+"""Times `suvi apply` for a link's rate, a prefix and a setting, on an idle fabric.
 
 Further arguments go to `suvi generate`. REPEATS (default 3) counts the rounds, and HANDOVERS=1 adds
 the setting.

@@ -12,7 +12,7 @@ namespace {
 std::vector<std::vector<SwitchId>> PlanAllSwitches(const Topology& topology) {
   std::vector<SwitchId> ids(topology.switches.size());
   std::iota(ids.begin(), ids.end(), 0);
-  const auto waves = PlanHandoverWaves(topology, ids);
+  auto waves = PlanHandoverWaves(topology, ids);
   std::vector<SwitchId> planned_ids;
   for (const auto& wave : waves) planned_ids.insert(planned_ids.end(), wave.begin(), wave.end());
   const auto is_transit = [&](SwitchId id) { return id >= topology.addresses.rack_count(); };
