@@ -7,6 +7,7 @@ the setting.
 
 import json
 import os
+import socket
 import subprocess
 import sys
 import tempfile
@@ -18,8 +19,8 @@ TARGET_S = 1
 CHANGES = {"slow a link": 'links: [{link: "tor-0-0:agg-0-0", rate: 500kbit}]',
            "restore it": "",
            "add a prefix": "hosts: [{host: 0, prefixes: [10.1.0.0/16]}]",
-           "move it": "hosts: [{host: 9, prefixes: [10.1.0.0/16]}]",
-           "remove it": ""}
+           "move it from a detached host": "hosts: [{host: 9, prefixes: [10.1.0.0/16]}]",
+           "remove it from an attached host": ""}
 
 
 def run_suvi(*arguments: object) -> str:
@@ -33,13 +34,15 @@ def list_pids() -> set[int]:
 def main() -> int:
     text = run_suvi("generate", *(sys.argv[1:] or ["--preset=reference"]))
     longest_s = 0.0
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory() as directory, socket.socket(socket.AF_UNIX) as host:
         os.environ["SUVI_RUN_DIR"] = directory + "/run"
         path = Path(directory, "fabric.yaml")
         path.write_text(text)
         try:
             run_suvi("up", path)
-            print("probe_period", json.loads(run_suvi("status", "--json"))["probe_period_s"], "s")
+            status = json.loads(run_suvi("status", "--json"))
+            host.connect(status["hosts"][9]["socket"])
+            print("probe_period", status["probe_period_s"], "s")
             for name, section in int(os.environ.get("REPEATS", 3)) * list(CHANGES.items()):
                 path.write_text(text + section)
                 pids, start_time = list_pids(), time.monotonic()

@@ -6,14 +6,14 @@
 
 ## The choice
 
-`DiffersOnlyInLiveFields` divides the switches in two. Those that differ only in rates, delays, prefixes, neighbors' addresses or classes read their configuration again on a request, in parallel. The others get a handover, one at a time, to the program that they already run. A rollback applies the old configurations in the same way.
+`DiffersOnlyInLiveFields` divides the switches in two. Those that differ only in rates, delays, prefixes, neighbors' addresses or classes read their configuration again on a request, in parallel. The others get a handover, [in waves](#waves-of-handovers), to the program that they already run. A rollback applies the old configurations in the same way.
 
 A switch can refuse the request, and then gets a handover:
 
 - **Its buffers would have to more than double.** They are allocated once, and resizing them with packets in custody would be a second implementation of the handover.
 - **Its prefixes change during a recall.** A ToR remembers only one former plan of senders.
 
-An explicit list of steps was not built. Each step is already idempotent, because it compares a switch's configuration with the target.
+Each step is idempotent, because it compares a switch's configuration with the target. Only the handovers are an explicit plan: the other steps each depend on the one before, so a list of them would add no parallelism.
 
 ## Hosts in any rack
 
@@ -28,3 +28,35 @@ A recall skips its channel's sequences. With two recalls in one process and a re
 A rate change now replaces 0 of 40 processes, in 0.2 s.
 
 `bench/apply_time.py` at 512 racks, P = 400 ms, on four cores that the fabric itself overloads: 6.6 and 5.9 s for a rate (832 switches updated, none replaced), and 10.6 s for a prefix, which includes a wait of 10 P. Of that, 3.6 s was CPU time for formatting and parsing each configuration's JSON about eleven times. `config_files.h` now does each once, in parallel. With P = 1 s, a rate change then took 3.0 s and 1.4 s of CPU time on a loaded machine. The target of 1 s is missed.
+
+## Where a second went
+
+A profile of a rate change on `reference` showed 1.9 s of CPU time, 1.1 s of it in the main thread. I had expected the switches' configurations to dominate, but those already ran in parallel. Each row is that change's own part of the profile; only the sums were timed.
+
+| Cause | CPU time | Change |
+|---|---|---|
+| The stored topology's JSON was formatted seven times and parsed five times | 400 ms | `TopologyTexts` are passed on: twice each, and the formatting in parallel |
+| The rollback's configurations were formatted in advance | 180 ms | Only when it runs |
+| `fallocate` on state files that had their size | 100 ms | Skipped |
+| Each configuration file was read about five times | 60 ms | Read when its inode or time has changed |
+| 64 requests waited at a time, each for a batch | None; 13 rounds | 512 at a time |
+| A new prefix waited 10 P for a previous owner that it did not have | None; 0.65 s | Only an attached host that loses an address is waited for |
+| The counters of all transit switches were copied, to find removed racks | 50 ms | Skipped, after the timing below |
+| `directory_iterator` over 14,000 files, three times | 45 ms | `readdir`, after the timing below |
+
+`bench/apply_time.py` on 32 quiet cores, P = 50 ms, alternating; stolen time 0.05 to 2.8 s in a run:
+
+| Change | Before (6cad3aa3), s | After, s | `large`, P = 400 ms, one run |
+|---|---|---|---|
+| Slow a link | 1.32, 1.17, 1.25 | 0.77, 0.71, 0.80 | 6.7 |
+| Restore it | 1.18, 1.14, 1.18 | 0.72, 0.79, 0.72 | 6.0 |
+| Add a prefix | 1.84, 1.76, 1.77 | 0.75, 0.71, 0.72 | 5.0 |
+| Move it, with the wait | 1.88, 1.78, 1.82 | 1.38, 1.36, 1.38 | 10.4 |
+
+`large` has 8 times the links and 8 times the period, and takes 7 to 9 times as long. Each configuration still lists all racks, so the parallel part grows with switches times racks.
+
+Taking a prefix from an attached host misses 1 s: it may answer its last packets for 10 P and a round trip. The ToR could end that permit by itself, but then the old owner could still send after `apply` has returned.
+
+## Waves of handovers
+
+A new key or setting needs a new process in each switch, and most of a handover is the watch of 3 P and a round trip that follows it. `PlanHandoverWaves` groups independent switches. Their processes still start one after another, which keeps the transaction in one thread, and are then watched together. A new `hold_timeout` on `reference` takes 29.6 s, or 36 ms for each switch (one run); the watches alone would take about 250 s in sequence.

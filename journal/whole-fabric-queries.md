@@ -27,3 +27,25 @@ A dead machine is recognized by evidence and not by a timeout: its neighbors' an
 | Waiting requests; cached answers | 64; 64 and 512 KiB, for 30 s |
 | A link's queue | 48 KiB, allocated while it is used |
 | The packet path | One flag for each link and batch |
+
+## Measurements
+
+`bench/whole_fabric.py`: `reference` on 24 network namespaces with a key and an MTU of 1,500, idle, P = 54 ms, on 32 quiet cores with 0.9 s stolen. Seconds for three calls:
+
+| Command with `--all` | All machines up | From the moment that one with 27 switches dies |
+|---|---|---|
+| `health` | 0.20, 0.25, 0.22 | 0.82, 0.40, 0.39 |
+| `stats --json` | 0.64, 0.73, 0.53 | 0.71, 0.68, 0.68 |
+| `events` | 0.27, 0.30, 0.24 | |
+| `trace` | 0.09, 0.06, 0.06 | |
+| `ping`, 261,632 pairs | 0.98, 0.89, 0.97 | |
+
+The same with `large` on 256 loopback machines and P = 500 ms gave no figure: it kept the 32 cores busy, and was not reported healthy within the 100 s that it had. The cause was not examined.
+
+Simulated, with only the relays and their queues, and one machine dead (`QueryScaleTest`):
+
+| Fabric | Links | Probe periods |
+|---|---|---|
+| `reference` on 48 machines, P = 30 ms | Full | 24 |
+| The same | 70% full, and each loses 5% | 95 |
+| `large` on 256 machines, P = 100 ms | Idle | 35; the asking machine's links need about 20 |

@@ -1,5 +1,6 @@
 #include "management/launch/switch_process.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/file.h>
@@ -91,8 +92,14 @@ int RunChild(void* argument) {
 std::vector<std::string> SwitchProcess::ListNames(const std::filesystem::path& directory) {
   const std::string extension = GetStateFileName("");
   std::vector<std::string> names;
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    if (entry.path().native().ends_with(extension)) names.push_back(entry.path().stem());
+  // A directory_iterator takes four times as long, for the 14,000 files of 832 switches.
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream(opendir(directory.c_str()), closedir);
+  if (!stream) CheckSystemCall(-1, directory.c_str());
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread has the stream.
+  while (const dirent* entry = readdir(stream.get())) {
+    const std::string_view name = entry->d_name;
+    if (name.ends_with(extension))
+      names.emplace_back(name.substr(0, name.size() - extension.size()));
   }
   return names;
 }

@@ -75,10 +75,14 @@ void WriteEntries(std::set<SourcePermits::Entry> entries, SourcePermits& permits
 
 bool BeginPrefixMove(const Fabric& fabric, const SwitchConfig& config, const AddressPlan& next) {
   const std::vector<HostPrefix> lost_sources = ListLostSources(config.addresses, next);
-  const bool has_loss = GetPermits(fabric, config.id).is_moving() ||
-                        std::ranges::any_of(lost_sources, [&](const HostPrefix& source) {
-                          return source.host.rack == config.id;
-                        });
+  const auto can_reply = [&](const HostPrefix& source) {
+    // The hosts of a dead ToR are still attached to its port holders.
+    return source.host.rack == config.id &&
+           (fabric.GetSharedState(config.id).counters().is_host_connected[source.host.port].Get() ||
+            !fabric.IsAlive(config.id));
+  };
+  const bool has_loss =
+      GetPermits(fabric, config.id).is_moving() || std::ranges::any_of(lost_sources, can_reply);
   std::set<SourcePermits::Entry> entries;
   for (const auto& prefixes : {lost_sources, ListLostSources(next, config.addresses)}) {
     for (const auto& [address, length, host] : prefixes) {

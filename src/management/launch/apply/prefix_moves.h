@@ -7,7 +7,7 @@
 namespace suvi {
 
 // Lets each host of the local ToR that has `config` send from its addresses in both that and
-// `next`. Returns whether a host can lose one, now or by a move that has yet to end.
+// `next`. Returns whether an attached host loses one, now or by a move that has yet to end.
 bool BeginPrefixMove(const Fabric& fabric, const SwitchConfig& config, const AddressPlan& next);
 // Revokes those permits for the frames that hosts send from now on.
 void EndPrefixMoves(const Fabric& fabric);

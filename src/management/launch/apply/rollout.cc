@@ -56,6 +56,7 @@ std::optional<SwitchConfig> ReadTorConfig(const Fabric& fabric, HostIndex host) 
 void ReportLossesOfRemovedRacks(const Fabric& previous, const Topology& target) {
   const std::vector<SwitchId> moved_ids = ListMovedSwitches(previous.topology(), target);
   for (const SwitchId id : previous.local_switches()) {
+    if (id >= previous.topology().addresses.rack_count()) break;
     if (id < target.addresses.rack_count() && std::ranges::count(moved_ids, id) == 0) continue;
     const SwitchCounters counters = previous.ReadCounters(id);
     if (counters.confirmed.Get() == counters.accepted.Get()) continue;
