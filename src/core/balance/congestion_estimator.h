@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/memory_map.h"
+#include "core/balance/port_lanes.h"
 #include "core/link/link.h"
 #include "core/routing/route_table.h"
 
@@ -9,9 +10,9 @@ namespace suvi {
 // The congestion of the paths to one rack, by next hop. A path's load is its two parts' sum.
 struct Congestion {
   // Up to 1.
-  std::array<float, kMaxLinksPerSwitch> utilizations;
+  PortValues utilizations;
   // Queue delay in units of load_horizon. Only the differences between hops have a meaning.
-  std::array<float, kMaxLinksPerSwitch> queues;
+  PortValues queues;
   // In (0, 1]. Below 1 where queues delay the feedback itself, so that gains must be lower.
   float gain_factor;
   float shortest_queue = 0;

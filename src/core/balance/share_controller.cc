@@ -34,11 +34,11 @@ constexpr float kMultiplierOffset = 0.15F;
 // The part of its distance from 1 that a multiplier loses in each load interval.
 constexpr float kMultiplierLeak = 0.001F;
 
-float ComputePathCost(float utilization, float weighted_queue) {
-  return 1 - kUtilizationWeight * (1 - std::max(utilization, kUtilizationFloor)) + weighted_queue;
+Lanes ComputePathCosts(Lanes utilizations, Lanes weighted_queues = Lanes{}) {
+  return 1 - kUtilizationWeight * (1 - GetMax(utilizations, kUtilizationFloor)) + weighted_queues;
 }
 
-void UpdateMultipliers(HopShare* hops, PortSet next_hops, const Congestion& congestion,
+void UpdateMultipliers(HopShares hops, PortSet next_hops, const Congestion& congestion,
                        ShareInterval interval, float gain) {
   const float queue_weight =
       kIntegralQueueWeight *
@@ -46,61 +46,81 @@ void UpdateMultipliers(HopShare* hops, PortSet next_hops, const Congestion& cong
   // The multiplier integrates a queue that is itself an integral, so its gain falls twice.
   const float queue_gain = congestion.gain_factor * congestion.gain_factor;
   const float min_utilization = congestion.highest_load >= kFullUtilization ? kFullUtilization : 0;
-  std::array<float, kMaxLinksPerSwitch> costs;
+  PortValues costs;
   float total_cost = 0;
   float total_utilization = 0;
   float total_share = 0;
-  for (const PortIndex port : next_hops) {
-    const bool is_queue_counted = congestion.utilizations[port] >= min_utilization;
-    const float queue =
-        queue_gain * (is_queue_counted ? congestion.queues[port] : congestion.shortest_queue);
-    costs[port] = ComputePathCost(congestion.utilizations[port],
-                                  queue_weight * std::min(queue, kMaxIntegralQueue));
-    total_cost += hops[port].share * costs[port];
-    total_utilization += hops[port].share * congestion.utilizations[port];
-    total_share += hops[port].share;
-  }
+  ForEachLaneGroup(next_hops, [&](size_t port, LaneMask mask) {
+    const Lanes utilizations = LoadLanes(&congestion.utilizations[port], mask);
+    const Lanes queues =
+        queue_gain * (utilizations >= min_utilization ? LoadLanes(&congestion.queues[port], mask)
+                                                      : FillLanes(congestion.shortest_queue));
+    const Lanes path_costs =
+        ComputePathCosts(utilizations, queue_weight * GetMin(queues, kMaxIntegralQueue));
+    StoreLanes(&costs[port], path_costs);
+    const Lanes shares = LoadLanes(hops.GetGroup(port).shares.data(), mask);
+    AddLanes(total_cost, shares * path_costs);
+    AddLanes(total_utilization, shares * utilizations);
+    AddLanes(total_share, shares);
+  });
   if (total_share == 0) return;
 
   const auto interval_count = static_cast<float>(interval.load_interval_count);
   const float weight = kImbalanceWeight * std::min(interval_count, kMaxIntervalCount);
   const float leak = std::min(kMultiplierLeak * interval_count, 1.0F);
   const float mean_cost = total_cost / total_share;
-  const float mean_utilization_cost = ComputePathCost(total_utilization / total_share, 0);
-  for (const PortIndex port : next_hops) {
-    const float difference =
-        std::clamp(mean_cost - costs[port], -kMaxCostDifference, kMaxCostDifference);
-    const float imbalance =
-        mean_utilization_cost - ComputePathCost(congestion.utilizations[port], 0);
-    const float step = gain * (difference + weight * imbalance * imbalance * imbalance);
-    float& multiplier = hops[port].multiplier;
-    multiplier += leak * (1 - multiplier);
-    multiplier += std::clamp(step, -1.0F, 1.0F) * (std::max(multiplier, 0.0F) + kMultiplierOffset);
-  }
+  const Lanes mean_utilization_cost = ComputePathCosts(FillLanes(total_utilization / total_share));
+  ForEachLaneGroup(next_hops, [&](size_t port, LaneMask mask) {
+    const Lanes differences =
+        ClampMagnitude(mean_cost - LoadLanes(&costs[port]), kMaxCostDifference);
+    const Lanes imbalances =
+        mean_utilization_cost - ComputePathCosts(LoadLanes(&congestion.utilizations[port], mask));
+    const Lanes steps = gain * (differences + weight * imbalances * imbalances * imbalances);
+    Lanes multipliers = LoadLanes(hops.GetGroup(port).multipliers.data());
+    multipliers += leak * (1 - multipliers);
+    multipliers += ClampMagnitude(steps, 1) * (GetMax(multipliers, 0) + kMultiplierOffset);
+    StoreLanes(hops.GetGroup(port).multipliers.data(), multipliers, mask);
+  });
 }
 
 }  // namespace
 
-PortSet UpdateShares(HopShare* hops, PortSet next_hops, const Congestion& congestion,
+PortSet UpdateShares(HopShares hops, PortSet next_hops, const Congestion& congestion,
                      ShareInterval interval, float gain) {
   UpdateMultipliers(hops, next_hops, congestion, interval, gain);
-  float highest = -1;
-  for (const PortIndex port : next_hops) highest = std::max(highest, hops[port].multiplier);
+  float highest = 0;
+  ForEachLaneGroup(next_hops, [&](size_t port, LaneMask mask) {
+    const Lanes lanes = LoadLanes(hops.GetGroup(port).multipliers.data(), mask);
+    highest = std::max({highest, lanes[0], lanes[1], lanes[2], lanes[3]});
+  });
 
-  PortSet used_hops;
+  PortSet used_hops = next_hops;
   float total = 0;
-  for (const PortIndex port : next_hops) {
-    HopShare& hop = hops[port];
+  ForEachLaneGroup(next_hops, [&](size_t port, LaneMask mask) {
+    HopShareGroup& group = hops.GetGroup(port);
     // No multiplier is positive once the only hops in use have left the route.
-    hop.multiplier = highest > 0 ? std::max(hop.multiplier / highest, -kMultiplierOffset) : 1;
-    const float cost = ComputePathCost(
-        congestion.utilizations[port],
-        kProportionalQueueWeight * congestion.queues[port] * congestion.gain_factor);
-    hop.share = hop.capacity_bps * std::max(hop.multiplier, 0.0F) / std::max(cost, kMinCost);
-    if (hop.share > 0) used_hops.Insert(port);
-    total += hop.share;
-  }
-  for (const PortIndex port : used_hops) hops[port].share /= total;
+    const Lanes multipliers =
+        highest > 0 ? GetMax(LoadLanes(group.multipliers.data()) / highest, -kMultiplierOffset)
+                    : FillLanes(1);
+    const Lanes costs =
+        ComputePathCosts(LoadLanes(&congestion.utilizations[port], mask),
+                         kProportionalQueueWeight * LoadLanes(&congestion.queues[port], mask) *
+                             congestion.gain_factor);
+    const Lanes shares = LoadLanes(group.capacities_bps.data(), mask) * GetMax(multipliers, 0) /
+                         GetMax(costs, kMinCost);
+    StoreLanes(group.multipliers.data(), multipliers, mask);
+    StoreLanes(group.shares.data(), shares, mask);
+    AddLanes(total, shares);
+    const LaneMask is_unused = mask & (shares == 0);
+    if (!HasAnyLane(is_unused)) return;
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      if (is_unused[lane] != 0) used_hops.Erase(port + lane);
+    }
+  });
+  ForEachLaneGroup(used_hops, [&](size_t port, LaneMask mask) {
+    float* shares = hops.GetGroup(port).shares.data();
+    StoreLanes(shares, LoadLanes(shares) / total, mask);
+  });
   return used_hops;
 }
 

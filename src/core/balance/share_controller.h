@@ -4,17 +4,39 @@
 
 namespace suvi {
 
-// One next hop's part of the traffic to one rack.
-struct HopShare {
+// The parts of kLaneCount adjacent ports in the traffic to one rack.
+struct alignas(kCacheLineSize) HopShareGroup {
   // At most 1. At zero or below, the hop gets nothing.
-  float multiplier;
-  float share;
+  std::array<float, kLaneCount> multipliers;
+  std::array<float, kLaneCount> shares;
   // How far the hop is below its share, in full-size packets.
-  float credit;
+  std::array<float, kLaneCount> credits;
   // A copy, which saves a cache miss in the probe vector for each hop of each update.
-  float capacity_bps;
-  // The time for one byte on its link, in full-size packets on the fastest hop's.
-  float packets_per_byte;
+  std::array<float, kLaneCount> capacities_bps;
+};
+
+// A view of the groups of all ports.
+class HopShares {
+ public:
+  struct Hop {
+    float& multiplier;
+    float& share;
+    float& credit;
+    float& capacity_bps;
+  };
+
+  explicit HopShares(HopShareGroup* groups) : groups_(groups) {}
+
+  [[nodiscard]] HopShareGroup& GetGroup(size_t port) const { return groups_[port / kLaneCount]; }
+  Hop operator[](size_t port) const {
+    HopShareGroup& group = GetGroup(port);
+    const size_t lane = port % kLaneCount;
+    return {group.multipliers[lane], group.shares[lane], group.credits[lane],
+            group.capacities_bps[lane]};
+  }
+
+ private:
+  HopShareGroup* groups_;
 };
 
 // The traffic to the rack since the previous update of its shares.
@@ -28,8 +50,8 @@ struct ShareInterval {
 // Always taking the least loaded hop oscillates at any probe rate (Fischer and Vöcking, PODC 2005);
 // bounded steps converge. See journal/share-controller.md.
 //
-// `hops` is indexed by port. Returns those of `next_hops` whose share is not zero.
-PortSet UpdateShares(HopShare* hops, PortSet next_hops, const Congestion& congestion,
+// Returns those of `next_hops` whose share is not zero.
+PortSet UpdateShares(HopShares hops, PortSet next_hops, const Congestion& congestion,
                      ShareInterval interval, float gain);
 
 }  // namespace suvi

@@ -15,7 +15,7 @@ class ShareControllerTest : public testing::Test {
 
   PortSet Update(float first_utilization, float second_utilization, uint32_t interval_count = 1) {
     const Congestion congestion{{first_utilization, second_utilization}, {}, 1};
-    return UpdateShares(hops_.data(), next_hops_, congestion, {interval_count, 16}, 0.25F);
+    return UpdateShares(hops_, next_hops_, congestion, {interval_count, 16}, 0.25F);
   }
 
   // Returns the number of updates after which `is_done` holds for the first hop's share.
@@ -29,8 +29,8 @@ class ShareControllerTest : public testing::Test {
   }
 
   PortSet next_hops_;
-  std::array<HopShare, 2> hops_{
-      {{.multiplier = 1, .capacity_bps = 1e6}, {.multiplier = 1, .capacity_bps = 3e6}}};
+  HopShareGroup group_{.multipliers = {1, 1}, .capacities_bps = {1e6, 3e6}};
+  HopShares hops_{&group_};
 };
 
 TEST_F(ShareControllerTest, LightPathsShareByCapacity) {
@@ -55,7 +55,7 @@ TEST_F(ShareControllerTest, LongRoundTripsOfAPathThatIsNotFullPushNothingOntoAFu
   const Congestion congestion{
       .utilizations = {0.875F, 1}, .queues = {0.1F, 0}, .gain_factor = 1, .highest_load = 1};
   for (int index = 0; index < 50; ++index) {
-    UpdateShares(hops_.data(), next_hops_, congestion, {1, 16}, 0.25F);
+    UpdateShares(hops_, next_hops_, congestion, {1, 16}, 0.25F);
   }
   EXPECT_GT(hops_[0].share, 0.3F);
 }

@@ -1,0 +1,66 @@
+// Arithmetic on the values of four adjacent ports at once. GCC and Clang compile these vectors to
+// SSE2 or NEON, and each lane has exactly the result of the scalar operation.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstring>
+
+#include "base/port_set.h"
+
+namespace suvi {
+
+inline constexpr size_t kLaneCount = 4;
+using Lanes = float __attribute__((vector_size(kLaneCount * sizeof(float))));
+// Each lane is zero or has all bits set.
+using LaneMask = int32_t __attribute__((vector_size(sizeof(Lanes))));
+// By port, with room for the last group's lanes.
+using PortValues = std::array<float, size_t{UINT8_MAX} + 1>;
+static_assert(kMaxLinksPerSwitch <= PortValues().size());
+
+inline Lanes LoadLanes(const float* values) {
+  Lanes lanes;
+  std::memcpy(&lanes, values, sizeof lanes);
+  return lanes;
+}
+// The lanes outside `mask` are zero, whatever `values` has there.
+inline Lanes LoadLanes(const float* values, LaneMask mask) {
+  return mask ? LoadLanes(values) : Lanes{};
+}
+inline void StoreLanes(float* values, Lanes lanes) { std::memcpy(values, &lanes, sizeof lanes); }
+inline void StoreLanes(float* values, Lanes lanes, LaneMask mask) {
+  StoreLanes(values, mask ? lanes : LoadLanes(values));
+}
+
+inline Lanes FillLanes(float value) { return Lanes{value, value, value, value}; }
+inline Lanes GetMin(Lanes lanes, float limit) { return lanes < limit ? lanes : FillLanes(limit); }
+inline Lanes GetMax(Lanes lanes, float limit) { return lanes > limit ? lanes : FillLanes(limit); }
+inline Lanes ClampMagnitude(Lanes lanes, float limit) {
+  return GetMin(GetMax(lanes, -limit), limit);
+}
+inline bool HasAnyLane(LaneMask mask) {
+  const auto words = std::bit_cast<std::array<uint64_t, 2>>(mask);
+  return (words[0] | words[1]) != 0;
+}
+// In the order of the ports, so that the rounding does not depend on kLaneCount.
+inline void AddLanes(float& total, Lanes lanes) {
+  total = total + lanes[0] + lanes[1] + lanes[2] + lanes[3];
+}
+
+// Calls `visit` with the first port and the mask of each group of lanes that has one of `ports`.
+template <typename Visitor>
+void ForEachLaneGroup(const PortSet& ports, Visitor visit) {
+  constexpr uint64_t kGroupBits = (1 << kLaneCount) - 1;
+  const auto words = std::bit_cast<PortSet::Words>(ports);
+  const size_t word_count = (words[1] | words[2] | words[3]) != 0 ? words.size() : 1;
+  for (size_t word = 0; word < word_count; ++word) {
+    for (uint64_t rest = words[word]; rest != 0;) {
+      const size_t shift = std::countr_zero(rest) / kLaneCount * kLaneCount;
+      const auto bits = static_cast<int32_t>(rest >> shift & kGroupBits);
+      visit(64 * word + shift, (LaneMask{1, 2, 4, 8} & bits) > 0);
+      rest &= ~(kGroupBits << shift);
+    }
+  }
+}
+
+}  // namespace suvi
