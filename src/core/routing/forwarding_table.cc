@@ -6,6 +6,7 @@ void ForwardingTable::EnterRack(RackId rack) {
   if (std::exchange(version_, routes_.hop_version()) != routes_.hop_version()) {
     std::ranges::fill(entries_, kUnknown);
     groups_.clear();
+    recent_groups_.fill({});
   }
   entries_[rack] = FindOrAddGroup(rack);
 }
@@ -13,8 +14,14 @@ void ForwardingTable::EnterRack(RackId rack) {
 uint8_t ForwardingTable::FindOrAddGroup(RackId rack) {
   const PortSet hops = routes_.GetUnimpairedHops(rack);
   if (hops.empty()) return kImpaired;
-  const HopGroup group{hops, hops.bits(), routes_.GetRoute(rack).distance,
-                       static_cast<uint8_t>(hops.size()), hops.front()};
+  const Route& route = routes_.GetRoute(rack);
+  RecentGroup& recent = recent_groups_[hops.front()];
+  if (recent.index < kImpaired && recent.capacity_hash == route.capacity_hash &&
+      groups_[recent.index].hops == hops && groups_[recent.index].distance == route.distance) {
+    return recent.index;
+  }
+  const HopGroup group{hops, hops.bits(), route.distance, static_cast<uint8_t>(hops.size()),
+                       hops.front()};
   if (hops.has_several()) {
     const float capacity_bps = routes_.GetPathCapacity(rack, group.first_hop);
     for (const PortIndex port : hops) {
@@ -23,6 +30,7 @@ uint8_t ForwardingTable::FindOrAddGroup(RackId rack) {
   }
   const size_t index = std::ranges::find(groups_, group) - groups_.begin();
   if (index == groups_.size() && index < kImpaired) groups_.push_back(group);
+  recent = {route.capacity_hash, static_cast<uint8_t>(index)};
   return index;
 }
 

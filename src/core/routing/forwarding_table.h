@@ -44,6 +44,12 @@ class ForwardingTable {
   // Also for the racks that would need a group with this index.
   static constexpr uint8_t kImpaired = UINT8_MAX - 1;
 
+  // The group of the latest rack with a certain first hop.
+  struct RecentGroup {
+    uint16_t capacity_hash = 0;
+    uint8_t index = kUnknown;
+  };
+
   [[gnu::noinline]] void EnterRack(RackId rack);
   [[nodiscard]] uint8_t FindOrAddGroup(RackId rack);
 
@@ -52,6 +58,9 @@ class ForwardingTable {
   // By rack: an index in groups_.
   std::vector<uint8_t> entries_;
   std::vector<HopGroup> groups_;
+  // By first hop. Late neighbors change hop_version in most batches of a busy switch, and a rack
+  // with the same hops and capacity_hash then need not read their vectors.
+  std::array<RecentGroup, kMaxLinksPerSwitch> recent_groups_;
 };
 
 }  // namespace suvi
