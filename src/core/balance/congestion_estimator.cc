@@ -26,8 +26,9 @@ CongestionEstimator::CongestionEstimator(const SwitchContext& context, const Rou
       horizons_per_ns_(1 / static_cast<float>(context.limits.load_horizon.count())),
       traffic_class_(traffic_class),
       first_intervals_(context.config.addresses.rack_count()),
-      sum_memory_(MemoryMap::CreateSparse((first_intervals_.size() * links.size() + 1) *
-                                          sizeof(RoundTripSum))) {}
+      // Only a ToR measures round trips.
+      sum_memory_((context.config.is_tor() ? MemoryMap::CreateSparse : MemoryMap::CreateAnonymous)(
+          (first_intervals_.size() * links.size() + 1) * sizeof(RoundTripSum))) {}
 
 bool CongestionEstimator::HasRecentRoundTrips(RackId rack) const {
   const std::optional<uint32_t>& first_interval = first_intervals_[rack];
