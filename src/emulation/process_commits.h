@@ -47,6 +47,18 @@ struct OutputCommit {
   bool is_tap = false;
 };
 
+// The packet run that is being written to a TAP device, which takes it in several writes. Its
+// frames are in read_buffer, each behind its length, so that the next process can write the rest.
+struct TapRunCommit {
+  uint64_t read_number = 0;
+  // The device's rx_packets before the latest write, which has the frames from begin_index on.
+  uint64_t write_count = 0;
+  uint32_t begin_index = 0;
+  uint32_t end_index = 0;
+  // Zero if there is no such run.
+  uint32_t frame_count = 0;
+};
+
 // The values that the counters of refused frames have once a commit is complete.
 struct RefusalUpdate {
   void Apply(SwitchCounters& counters) const {
@@ -238,6 +250,7 @@ struct ProcessCommits {
   // If output.is_tap: by the index of a frame in the write.
   FrameSet started_frames;
   FrameSet finished_frames;
+  DoubleBuffer<TapRunCommit> tap_run;
   std::array<PortCommits, kMaxHostsPerRack> ports;
   // Every read from a host goes here first, because a kill can precede its checksum. It holds the
   // largest frame.

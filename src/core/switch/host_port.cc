@@ -122,8 +122,9 @@ ClassSet HostPort::GetAcceptedClasses() const {
 
 size_t HostPort::GetMaxRunPacketCount(IpAddress destination, TrafficClass traffic_class) {
   const size_t max_count = context_.config.max_run_packet_count;
+  if (max_count == 1) return 1;
   const std::optional<HostLocation> host = context_.config.addresses.FindOwner(destination);
-  if (max_count == 1 || !host || !ReserveRunSlot()) return 1;
+  if (!host || !ReserveRunSlot()) return 1;
   const double size = ingress_.GetWindowSize({*host, traffic_class}) / kMinRunsPerWindow;
   return static_cast<size_t>(std::clamp<double>(size / context_.limits.host_mtu, 1, max_count));
 }
@@ -338,6 +339,10 @@ void HostPort::HandleEchoReply(IpAddress destination, TimePoint send_time) {
 
 void HostPort::Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type) {
   const size_t frame_size = kEthernetHeaderSize + packet->ip_size;
+  // The ingress ToR marks only a run's first header, which is all that a commit can undo.
+  if (packet->packet_count > 1 && HasCongestionMark(packet->ip_packet())) {
+    ForEachIpHeader(packet->ip_packet(), packet->ip_size, packet->packet_count, MarkCongestion);
+  }
   packet->SetOutputWithHeader(kLengthPrefixSize + kEthernetHeaderSize);
   ByteWriter writer(packet->output().data());
   // See GetPrefixedPacketCount.

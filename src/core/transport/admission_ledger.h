@@ -199,13 +199,18 @@ class AdmissionLedger {
     Port& port = ports_[index];
     Buffer& buffer = port.buffers[traffic_class];
     const size_t size = buffer.ingress_size();
+    // A buffer with any room takes this much.
+    const size_t record_size = context_.config.max_run_packet_count * limits_.host_mtu;
     // Flows that change their class can cause this much, and each start would add to it.
-    const size_t max_size = kFollowerFactor * limits_.ingress_buffer_size + 2 * limits_.host_mtu;
+    const size_t max_size = kFollowerFactor * limits_.ingress_buffer_size + 2 * record_size;
     if (HasSentSeveralClasses(index) && size < max_size) return;
     const bool has_excess = size + port.held_size >= limits_.ingress_buffer_size +
                                                          limits_.stalled_hold_buffer_size +
-                                                         limits_.host_mtu;
-    const size_t excess = size - std::min(size, limits_.ingress_buffer_size / (has_excess ? 2 : 1));
+                                                         record_size;
+    const size_t kept_size = has_excess
+                                 ? limits_.ingress_buffer_size / 2
+                                 : limits_.ingress_buffer_size + record_size - limits_.host_mtu;
+    const size_t excess = size - std::min(size, kept_size);
     SetHeldSize(port, buffer, account, std::min(account.size, account.held_size + excess));
   }
 

@@ -50,7 +50,7 @@ void Ingress::AcceptPacket(HostPortIndex source_port, IpPacket ip_packet, uint32
   std::memcpy(packet->ip_packet(), ip_packet.bytes().data(), size);
   // The stores above would compete with it for the core's outstanding misses.
   context_.custody->PrefetchNextSlot(packet->slot.size_class, size);
-  DecrementTtl(packet->ip_packet());
+  ForEachIpHeader(packet->ip_packet(), size, packet_count, DecrementTtl);
   FragmentFlowTable fragment_flows(context_.counters.fragments);
   if (ip_packet.is_fragment()) flow_hash = fragment_flows.AddFragment(ip_packet);
   packet->flow_hash = flow_hash;

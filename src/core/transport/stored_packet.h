@@ -11,7 +11,12 @@ namespace suvi {
 // For a packet that enters custody, or is restored.
 inline void CacheDigest(Packet& packet) {
   packet.counter_bucket = GetFlowBucket(packet.ip_packet());
-  packet.digest = GetPacketWeight(packet.ip_packet()) * packet.packet_count >> kDigestShift;
+  uint64_t weight = 0;
+  ForEachIpHeader(packet.ip_packet(), packet.ip_size, packet.packet_count,
+                  [&](const uint8_t* header) { weight += GetPacketWeight(header); });
+  // A TCP run has one header for all its packets.
+  if (static_cast<uint32_t>(weight) == 1) weight *= packet.packet_count;
+  packet.digest = weight >> kDigestShift;
 }
 
 // The open transaction counts the frame as read and accepted.

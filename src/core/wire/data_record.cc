@@ -68,7 +68,7 @@ std::optional<DataRecord> ParseDataRecord(RoutedRecord record) {
   if ((record.flags() & kTakeoverFlag) != 0) header.replaced_owner = reader.Read<uint32_t>();
   if (reader.failed() || base_distance >= std::min(header.sequence, kSequenceWindow) ||
       predecessor_distance > base_distance || header.ingress_incarnation == 0 ||
-      (record.is_run() && !TcpRun::Parse(reader.rest(), header.packet_count))) {
+      (record.is_run() && !IsValidRun(reader.rest(), header.packet_count))) {
     return std::nullopt;
   }
   header.base = header.sequence - base_distance;

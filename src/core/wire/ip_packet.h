@@ -53,6 +53,9 @@ inline uint8_t GetTypeOfService(const uint8_t* header) {
   return IsIpv6(header) ? LoadInteger<uint16_t>(header) >> 4 : header[1];
 }
 inline bool IsEcnCapable(const uint8_t* header) { return (GetTypeOfService(header) & 0x03) != 0; }
+inline bool HasCongestionMark(const uint8_t* header) {
+  return (GetTypeOfService(header) & 0x03) == 0x03;
+}
 inline IpAddress GetSourceAddress(const uint8_t* header) {
   return IsIpv6(header) ? LoadIpv6Address(header + 8) : LoadInteger<uint32_t>(header + 12);
 }

@@ -22,4 +22,14 @@ std::optional<TcpRun> TcpRun::Parse(Bytes bytes, size_t packet_count) {
   return is_valid ? std::optional(run) : std::nullopt;
 }
 
+bool IsValidRun(Bytes bytes, size_t packet_count) {
+  if (!IpPacket::Parse(bytes)) return false;
+  if (!IsPacketRun(bytes, packet_count)) return TcpRun::Parse(bytes, packet_count).has_value();
+  bool is_valid = packet_count <= kMaxRunPacketCount && bytes.size() <= kMaxRunSize;
+  ForEachIpHeader(bytes.data(), bytes.size(), packet_count, [&](const uint8_t* header) {
+    is_valid &= header[0] == bytes[0] && GetIpSize(header) == GetIpSize(bytes.data());
+  });
+  return is_valid;
+}
+
 }  // namespace suvi

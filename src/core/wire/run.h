@@ -1,12 +1,15 @@
-// A run is consecutive packets of one TCP flow that cross the fabric as one record, with one
-// sequence and one custody record; see journal/tcp-runs.md. It has the form of the large segment
-// from which a NIC would cut them:
+// A run is consecutive packets of one flow that cross the fabric as one record, with one sequence
+// and one custody record. Their number accompanies it. A run has as many bytes as its packets, for
+// every link, window and buffer. Its first IP header's size tells its two forms apart.
+//
+// A *packet run* is whole packets of equal size, one after another; see journal/packet-runs.md.
+//
+// A *TCP run* is the large segment from which a NIC would cut them; see journal/tcp-runs.md:
 //
 //   ip_header:20|40 tcp_header payloads... zeros...
 //
 // The IP header's size ends with the payloads. The field of the TCP checksum has the size of each
-// payload but the last. The zeros stand for the other packets' headers, so a run has as many bytes
-// as its packets, for every link, window and buffer. Their number accompanies the run.
+// payload but the last. The zeros stand for the other packets' headers.
 #pragma once
 
 #include <optional>
@@ -20,6 +23,23 @@ namespace suvi {
 inline constexpr size_t kMaxRunSize = 21 * size_t{1500};
 inline constexpr size_t kMaxRunPacketCount = 63;
 
+// For an IP packet, a run or an empty placeholder.
+inline bool IsPacketRun(Bytes bytes, size_t packet_count) {
+  return packet_count > 1 && !bytes.empty() &&
+         GetIpSize(bytes.data()) * packet_count == bytes.size();
+}
+
+// Whether `bytes` are a run of `packet_count` packets, and those are at least two.
+bool IsValidRun(Bytes bytes, size_t packet_count);
+
+// Calls `visit` with the address of each IP header in an IP packet or a run of `size` bytes.
+template <typename Byte, typename Visitor>
+void ForEachIpHeader(Byte* bytes, size_t size, size_t packet_count, Visitor visit) {
+  if (!IsPacketRun({bytes, size}, packet_count)) return visit(bytes);
+  const size_t packet_size = GetIpSize(bytes);
+  for (size_t offset = 0; offset < size; offset += packet_size) visit(bytes + offset);
+}
+
 class TcpRun {
  public:
   // In the TCP header.
@@ -28,7 +48,8 @@ class TcpRun {
   // Reads the fixed parts of both headers.
   explicit TcpRun(const uint8_t* bytes) : bytes_(bytes) {}
 
-  // Returns nothing unless `bytes` are a run of `packet_count` packets, and those are at least two.
+  // Returns nothing unless `bytes` are a TCP run of `packet_count` packets, and those are at least
+  // two.
   static std::optional<TcpRun> Parse(Bytes bytes, size_t packet_count);
 
   // Of both headers.
@@ -46,17 +67,20 @@ class TcpRun {
   const uint8_t* bytes_;
 };
 
-// For an IP packet, or the segment of a run.
+// For an IP packet, or the one with which a valid run begins. The rest of the run must follow it.
 inline size_t GetTotalPacketSize(IpPacket packet, size_t packet_count) {
   const Bytes bytes = packet.bytes();
-  return bytes.size() +
-         (packet_count == 1 ? 0 : (packet_count - 1) * TcpRun(bytes.data()).header_size());
+  if (packet_count == 1) return bytes.size();
+  const bool has_zeros = *(bytes.data() + bytes.size()) == 0;
+  return has_zeros ? bytes.size() + (packet_count - 1) * TcpRun(bytes.data()).header_size()
+                   : packet_count * bytes.size();
 }
 
 // For an IP packet or a run of `size` bytes.
 inline size_t GetLargestPacketSize(const uint8_t* bytes, size_t size, size_t packet_count) {
-  return packet_count == 1 || size == 0
-             ? size
+  if (packet_count == 1 || size == 0) return size;
+  return IsPacketRun({bytes, size}, packet_count)
+             ? GetIpSize(bytes)
              : TcpRun(bytes).header_size() + TcpRun(bytes).segment_size();
 }
 

@@ -35,9 +35,12 @@ class FrameBuffer {
 
   [[nodiscard]] bool HasFrame() const { return cursor_.HasFrame(); }
   [[nodiscard]] size_t size() const { return cursor_.rest.size(); }
+  // If HasFrame is true, it begins with that frame's length.
+  [[nodiscard]] Bytes stream() const { return cursor_.rest; }
   // HasFrame must be true.
   [[nodiscard]] Bytes PeekFrame() const { return FrameCursor(cursor_).TakeFrame(); }
-  // HasFrame must be true. The core must take the frame before the next call.
+  // HasFrame must be true. The core must take the frame, alone or in a run, before the next
+  // call of another function.
   Bytes TakeFrame();
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace suvi {
 namespace {
@@ -74,7 +75,13 @@ size_t FrameCoalescer::WriteFrames(std::span<const iovec> frames, const Writer& 
   ProcessCommits& commits = storage_.commits;
   commits.started_frames = commits.finished_frames = {};
   commits.output.Set({.commit_count = storage_.counters.commits.count.Get(), .is_tap = true});
+  commits.tap_run.Set({});
   for (size_t index = 0; index < frames.size();) {
+    if (const auto run = PacketRunFrames::Parse(frames[index])) {
+      if (!WritePacketRun({.first_index = index}, *run, write)) return index;
+      ++index;
+      continue;
+    }
     const Group group = BuildGroup(index);
     MarkFrames(group, commits.started_frames);
     if (!WriteGroup(group, write)) {
@@ -91,6 +98,58 @@ size_t FrameCoalescer::WriteFrames(std::span<const iovec> frames, const Writer& 
   return frames.size();
 }
 
+bool FrameCoalescer::WritePacketRun(const Group& group, const PacketRunFrames& run,
+                                    const Writer& write) {
+  ProcessCommits& commits = storage_.commits;
+  const uint64_t read_number = commits.BeginRead();
+  uint8_t* end = commits.read_buffer.data();
+  for (size_t index = 0; index < run.count(); ++index) {
+    end = std::ranges::copy(run.GetPacket(index), std::ranges::copy(run.header(), end).out).out;
+  }
+  commits.tap_run.Set({.read_number = read_number,
+                       .write_count = storage_.port_commits().tap_write_count.Get(),
+                       .frame_count = static_cast<uint32_t>(run.count())});
+  MarkFrames(group, commits.started_frames);
+  const bool is_written = WriteStoredRun(0, write);
+  if (is_written) {
+    MarkFrames(group, commits.finished_frames);
+  } else {
+    commits.started_frames = commits.finished_frames;
+  }
+  commits.tap_run.Set({});
+  return is_written;
+}
+
+bool FrameCoalescer::WriteStoredRun(size_t index, const Writer& write) {
+  ProcessCommits& commits = storage_.commits;
+  Counter& write_count = storage_.port_commits().tap_write_count;
+  TapRunCommit run = commits.tap_run.Get();
+  const size_t size = kLengthPrefixSize + LoadInteger<uint32_t>(commits.read_buffer.data());
+  std::array<iovec, kMaxRunPacketCount> frames;
+  for (size_t frame_index = 0; frame_index < run.frame_count; ++frame_index) {
+    frames.at(frame_index) = {&commits.read_buffer[frame_index * size], size};
+  }
+  const auto outer_frames = std::exchange(frames_, std::span(frames).first(run.frame_count));
+  while (index < run.frame_count) {
+    const Group group = BuildGroup(index);
+    run.write_count = write_count.Get();
+    run.begin_index = index;
+    run.end_index = group.end_index();
+    commits.tap_run.Set(run);
+    if (WriteGroup(group, write)) {
+      write_count.Add();
+      index = group.end_index();
+    } else if (group.frame_count > 1) {
+      has_join_failed_ = true;
+    } else {
+      break;
+    }
+  }
+  frames_ = outer_frames;
+  if (index > 0) storage_.counters.unread.Add(run.frame_count - index);
+  return index > 0;
+}
+
 bool FrameCoalescer::HasInterruptedWrite() const {
   ProcessCommits& commits = storage_.commits;
   return commits.output.Get().is_tap && storage_.counters.last_host_write.port == storage_.port &&
@@ -98,13 +157,29 @@ bool FrameCoalescer::HasInterruptedWrite() const {
 }
 
 // The kernel counts a write within the call, and finishes the call before it acts on a signal.
-void FrameCoalescer::ResolveInterruptedWrite(uint64_t device_write_count) {
-  if (!HasInterruptedWrite()) return;
+void FrameCoalescer::ResolveInterruptedWrite(uint64_t device_write_count, const Writer& write) {
   ProcessCommits& commits = storage_.commits;
-  const uint64_t finished_count = storage_.port_commits().tap_write_count.Get();
-  // A kill within either assignment leaves the next process the same decision.
-  if (device_write_count == finished_count) commits.started_frames = commits.finished_frames;
-  if (device_write_count == finished_count + 1) commits.finished_frames = commits.started_frames;
+  Counter& write_count = storage_.port_commits().tap_write_count;
+  const TapRunCommit run = commits.tap_run.Get();
+  // A kill within any assignment of the frames leaves the next process the same decision.
+  if (HasInterruptedWrite() && run.frame_count == 0) {
+    if (device_write_count == write_count.Get()) commits.started_frames = commits.finished_frames;
+    if (device_write_count == write_count.Get() + 1) {
+      commits.finished_frames = commits.started_frames;
+    }
+    OrderStores();
+  }
+  write_count.Set(device_write_count);
+  if (!HasInterruptedWrite() || run.frame_count == 0 ||
+      run.read_number != commits.read_count.Get() || device_write_count - run.write_count > 1) {
+    return;
+  }
+  const size_t index = device_write_count == run.write_count ? run.begin_index : run.end_index;
+  if (index > 0 && WriteStoredRun(index, write)) {
+    commits.finished_frames = commits.started_frames;
+  } else {
+    commits.started_frames = commits.finished_frames;
+  }
   OrderStores();
 }
 
@@ -126,6 +201,7 @@ FrameCoalescer::Group FrameCoalescer::BuildGroup(size_t first_index) const {
 
 bool FrameCoalescer::CanAppendNextFrame(const Group& group) const {
   const size_t index = group.end_index();
+  if (PacketRunFrames::Parse(frames_[index])) return false;
   const Bytes last = GetFrame(index - 1);
   const Bytes frame = GetFrame(index);
   const TcpLayout layout = group.layout;

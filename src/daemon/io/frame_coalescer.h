@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "core/wire/run.h"
+#include "core/wire/stream_run.h"
 #include "daemon/io/offload_headers.h"
 #include "daemon/io/port_storage.h"
 
@@ -12,9 +12,10 @@ namespace suvi {
 
 // Joins adjacent TCP segments of a flow into one write to a TAP device, as a NIC's receive
 // offload does. It joins only frames that cutting the result would restore exactly, and whose
-// checksums are correct, because the kernel trusts the result. A run is always in one write. It
+// checksums are correct, because the kernel trusts the result. A TCP run is always in one write. It
 // never waits for a frame, and writes in order, so that the frames after a failed write stay with
-// the caller.
+// the caller. The rest of a packet run outlives the process; if the device refuses it, it is
+// counted as unread.
 class FrameCoalescer {
  public:
   // Writes a VirtioHeader and one frame, from the pieces. Returns false if it could not.
@@ -26,9 +27,9 @@ class FrameCoalescer {
   size_t WriteFrames(std::span<const iovec> frames, const Writer& write);
   // Whether the previous process was killed in a write to this port, whose frames are in doubt.
   [[nodiscard]] bool HasInterruptedWrite() const;
-  // Decides that write by the device's rx_packets. It stays in doubt if the count fits neither
-  // case.
-  void ResolveInterruptedWrite(uint64_t device_write_count);
+  // Decides that write by the device's rx_packets, and finishes its packet run. It stays in doubt
+  // if the count fits neither case. Sets the port's tap_write_count.
+  void ResolveInterruptedWrite(uint64_t device_write_count, const Writer& write);
 
  private:
   static constexpr size_t kMaxGroupFrameCount = 128;
@@ -56,6 +57,10 @@ class FrameCoalescer {
   [[nodiscard]] Group BuildGroup(size_t first_index) const;
   [[nodiscard]] bool CanAppendNextFrame(const Group& group) const;
   [[nodiscard]] bool WriteGroup(const Group& group, const Writer& write) const;
+  // Returns false if it has written nothing.
+  bool WritePacketRun(const Group& group, const PacketRunFrames& run, const Writer& write);
+  // Writes the frames of TapRunCommit from `index` on. Returns false if the device has none.
+  bool WriteStoredRun(size_t index, const Writer& write);
   static void MarkFrames(const Group& group, FrameSet& frames);
 
   PortStorage storage_;

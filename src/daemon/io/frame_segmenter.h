@@ -16,7 +16,7 @@ class FrameSegmenter {
   // it, the result is the unchanged buffer as one frame.
   FrameSegmenter(const VirtioHeader& header, Bytes buffer);
 
-  // `frame` has an Ethernet header and a valid run.
+  // `frame` has an Ethernet header and a valid TCP run.
   static FrameSegmenter FromRun(Bytes frame);
 
   [[nodiscard]] Bytes buffer() const { return buffer_; }
@@ -43,8 +43,15 @@ class FrameSegmenter {
 template <typename Visitor>
 void ForEachFrame(Bytes frame, size_t packet_count, Visitor visit) {
   if (packet_count == 1) return visit(frame);
-  const FrameSegmenter segmenter = FrameSegmenter::FromRun(frame);
   std::vector<uint8_t> buffer;
+  if (const Bytes run = frame.subspan(kEthernetHeaderSize); IsPacketRun(run, packet_count)) {
+    return ForEachIpHeader(run.data(), run.size(), packet_count, [&](const uint8_t* packet) {
+      buffer.assign(frame.begin(), frame.begin() + kEthernetHeaderSize);
+      buffer.insert(buffer.end(), packet, packet + GetIpSize(packet));
+      visit(Bytes(buffer));
+    });
+  }
+  const FrameSegmenter segmenter = FrameSegmenter::FromRun(frame);
   for (size_t index = 0; index < packet_count; ++index) {
     buffer.resize(segmenter.GetFrameSize(index));
     segmenter.CopyFrame(index, buffer);

@@ -87,9 +87,11 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
   // A command has changed the port's kind while the ToR was dead.
   if (is_recovered && inherited_state.is_tap != record.has_value()) inherited_state = {};
   if (!record) {
-    return std::make_unique<StreamHostPort>(
+    auto port = std::make_unique<StreamHostPort>(
         socket_name, config.host_ports[storage.port].rate.GetBytesIn(config.batch_interval()),
         config.settings.hold_timeout, storage, std::move(inherited_state), config.classes);
+    port->SetRunPolicy(std::move(run_policy));
+    return port;
   }
   // Until a handover is committed, the predecessor can resume and open a stream port.
   const bool is_handover = is_start && !is_recovered && inherited_state.is_tap;

@@ -12,10 +12,12 @@
 #include "base/prefetch.h"
 #include "base/system_time.h"
 #include "core/config/read_progress.h"
+#include "core/wire/stream_run.h"
 #include "daemon/io/class_connection.h"
-#include "daemon/io/frame_segmenter.h"
+#include "daemon/io/offload_headers.h"
 #include "daemon/io/peer_queue.h"
 #include "daemon/io/socket_calls.h"
+#include "daemon/io/stream_write.h"
 
 namespace suvi {
 namespace {
@@ -48,7 +50,7 @@ size_t GetAtomicWriteSize(const FileDescriptor& socket, int buffer_size) {
   CheckSystemCall(getsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &buffer_size, &option_size),
                   "getsockopt");
   const size_t size = std::min(34 << 10, buffer_size / 2 - 64);
-  if (size < kMaxRunSize + kMaxRunPacketCount * (kLengthPrefixSize + kEthernetHeaderSize)) {
+  if (size < kMaxRunSize + kMaxRunPacketCount * kPrefixedHeaderSize) {
     throw OperationError(fmt::format(
         "net.core.wmem_max is {}, but a stream port needs at least 32768", buffer_size / 2));
   }
@@ -64,23 +66,6 @@ uint64_t ReadInode(const std::string& path) {
 FileDescriptor InheritOrListen(const std::string& path, HostIoState& state) {
   const bool is_reachable = state.socket_path == path && state.socket_inode == ReadInode(path);
   return is_reachable ? std::move(state.descriptors.at(0)) : ListenOnUnixSocket(path);
-}
-
-// Returns the stream of the run's frames. It is valid until the next call.
-iovec CutRun(const iovec& prefixed_frame) {
-  thread_local std::vector<uint8_t> stream;
-  const auto* prefix = static_cast<const uint8_t*>(prefixed_frame.iov_base);
-  const FrameSegmenter segmenter =
-      FrameSegmenter::FromRun(Bytes(prefix, prefixed_frame.iov_len).subspan(kLengthPrefixSize));
-  stream.resize(kMaxFrameSize);
-  size_t offset = 0;
-  for (size_t index = 0; index < segmenter.frame_count(); ++index) {
-    const size_t size = segmenter.GetFrameSize(index);
-    StoreInteger<uint32_t>(&stream[offset], size);
-    segmenter.CopyFrame(index, MutableBytes(stream).subspan(offset + kLengthPrefixSize, size));
-    offset += kLengthPrefixSize + size;
-  }
-  return {stream.data(), offset};
 }
 
 bool IsClosed(const FileDescriptor& socket) {
@@ -349,13 +334,32 @@ std::optional<Bytes> StreamHostPort::ReadFrame(ClassSet readable_classes) {
       continue;
     }
     Input& input = inputs_.size() == 1 ? selected : KeepFragmentOrder(selected, readable_classes);
-    const Bytes frame = input.buffer.TakeFrame();
-    input.frame_class = classes_.ClassifyFrame(frame);
-    input.marked_size -= std::min(input.marked_size, kLengthPrefixSize + frame.size());
+    const Bytes frame = TakeFrames(input);
     scheduler_.Charge(selected.traffic_class, frame.size(), waiting_classes,
                       classes_.minimum_shares);
     return frame;
   }
+}
+
+Bytes StreamHostPort::TakeFrames(Input& input) {
+  Bytes stream = input.buffer.stream();
+  Bytes frame = input.buffer.TakeFrame();
+  input.frame_class = classes_.ClassifyFrame(frame);
+  // The frames before the mark can have other permits than those after it.
+  if (input.marked_size > 0) {
+    stream = stream.first(std::clamp(input.marked_size, kLengthPrefixSize, stream.size()));
+  }
+  size_t count = CountRunFrames(stream, 2);
+  if (count > 1) {
+    const FlowKey flow = GetFlowKey(ParseIpFrame(frame).value());
+    count = CountRunFrames(stream, run_policy_.get_max_count(flow, input.frame_class));
+  }
+  input_packet_count_ = count;
+  input.marked_size -= std::min(input.marked_size, count * (kLengthPrefixSize + frame.size()));
+  if (count == 1) return frame;
+  for (size_t index = 1; index < count; ++index) input.buffer.TakeFrame();
+  thread_local std::vector<uint8_t> run_buffer;
+  return JoinRunFrames(stream, count, run_buffer);
 }
 
 // The fabric keeps the order of one class's fragments. So a datagram does not begin while another
@@ -425,28 +429,15 @@ void StreamHostPort::ReadInput(Input& input) {
 
 size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
   StoreUnreadCount(CountPrefixedPackets(frames));
-  const auto is_run = [&](size_t index) {
-    return GetPrefixedPacketCount(frames[index].iov_base) > 1;
-  };
+  thread_local StreamWrite write;
   size_t frame_count = 0;
   size_t written_size = 0;
   while (is_connected_ && frame_count < frames.size()) {
-    const bool has_run = is_run(frame_count);
-    size_t size = frames[frame_count].iov_len;
-    size_t end = frame_count + 1;
-    while (is_peer_visible_ && !has_run && end < frames.size() && !is_run(end) &&
-           size + frames[end].iov_len <= max_write_size_) {
-      size += frames[end++].iov_len;
-    }
-    const iovec piece = has_run ? CutRun(frames[frame_count]) : iovec();
-    if (has_run) size = piece.iov_len;
-    if (!WriteAtomically(
-            has_run ? std::span(&piece, 1) : frames.subspan(frame_count, end - frame_count), size,
-            written_size)) {
-      break;
-    }
-    written_size += size;
-    frame_count = end;
+    const std::span<const iovec> rest = frames.subspan(frame_count);
+    const size_t count = write.Build(is_peer_visible_ ? rest : rest.first(1), max_write_size_);
+    if (!WriteAtomically(write.pieces(), write.size(), written_size)) break;
+    written_size += write.size();
+    frame_count += count;
   }
   if (frame_count > 0) {
     connections_.back().unread_packets.RecordWrite(frames.first(frame_count), written_size);
@@ -470,9 +461,9 @@ bool StreamHostPort::PollReadProgress(TimePoint now) {
   return unread_size && std::exchange(unread_size_, unread_size) != unread_size;
 }
 
-bool StreamHostPort::WriteAtomically(std::span<const iovec> frames, size_t size,
+bool StreamHostPort::WriteAtomically(std::span<const iovec> pieces, size_t size,
                                      size_t written_size) {
-  const std::span<const iovec> pieces = JoinSmallPieces(frames);
+  pieces = JoinSmallPieces(pieces);
   // Frames that waited for their link have left the cache, and the kernel would fetch them one by
   // one.
   for (const iovec& piece :

@@ -8,6 +8,7 @@
 #include "daemon/holder/holder_client.h"
 #include "daemon/io/frame_buffer.h"
 #include "daemon/io/host_port_io.h"
+#include "daemon/io/run_policy.h"
 #include "daemon/io/unread_packet_log.h"
 
 namespace suvi {
@@ -31,6 +32,8 @@ class StreamHostPort final : public HostPortIo {
                  const PortStorage& storage, HostIoState inherited_state = {},
                  const ClassPlan& classes = kDefaultClassPlan);
 
+  void SetRunPolicy(RunPolicy policy) { run_policy_ = std::move(policy); }
+
   void AddToPoll(PollSet& poll_set, ClassSet readable_classes) override;
   void BeginBatch(TimePoint now) override;
   [[nodiscard]] bool is_tap() const override { return false; }
@@ -46,6 +49,7 @@ class StreamHostPort final : public HostPortIo {
     for (Input& input : inputs_) input.buffer.ReleaseReadBuffer();
   }
   [[nodiscard]] TimePoint input_time() const override { return active_input_->read_time; }
+  [[nodiscard]] size_t input_packet_count() const override { return input_packet_count_; }
   // A class's connection belongs to the client if it is newer than the main one.
   [[nodiscard]] bool IsInputStale() const override {
     return !is_connected_ || active_input_->entry_id < connections_.back().entry.id();
@@ -102,6 +106,8 @@ class StreamHostPort final : public HostPortIo {
   void AcceptMainConnection(FileDescriptor socket);
   // Returns the input whose frame must precede that of `input`, or else `input`. Activates it.
   Input& KeepFragmentOrder(Input& input, ClassSet readable_classes);
+  // Takes the next frame, or the next few as one with a packet run.
+  Bytes TakeFrames(Input& input);
   void ReadInput(Input& input);
   void CloseFinishedConnections(Input& input);
   // For a connection that takes no more output. Only the newest can have uncounted packets.
@@ -110,9 +116,9 @@ class StreamHostPort final : public HostPortIo {
   void FinishOutput(Connection& connection);
   // For the next start after a crash. `offered_count` frames are about to be written.
   void StoreUnreadCount(size_t offered_count = 0);
-  // Writes all of `frames`, which have `size` bytes, or none. `written_size` bytes of the
+  // Writes all of `pieces`, which have `size` bytes, or none. `written_size` bytes of the
   // WriteFrames call precede them.
-  bool WriteAtomically(std::span<const iovec> frames, size_t size, size_t written_size);
+  bool WriteAtomically(std::span<const iovec> pieces, size_t size, size_t written_size);
 
   PortStorage storage_;
   int buffer_size_;
@@ -134,6 +140,8 @@ class StreamHostPort final : public HostPortIo {
   // The only one whose buffer is not suspended.
   Input* active_input_;
   ClassScheduler scheduler_;
+  RunPolicy run_policy_;
+  size_t input_packet_count_ = 1;
   // The id 1 is that of an inherited connection, even of one that has ended.
   uint64_t accept_count_ = 1;
   TimePoint next_peek_time_;

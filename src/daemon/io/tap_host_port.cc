@@ -162,9 +162,12 @@ std::optional<TransmitStatistics> TapHostPort::ResolveInterruptedCalls(const Hos
   if (!statistics) return std::nullopt;
   storage_.CommitTapReadTotals({statistics->read_count, statistics->read_size}, is_same_device);
   if (is_same_device && !statistics->has_xdp_program) {
-    output_.ResolveInterruptedWrite(statistics->write_count);
+    output_.ResolveInterruptedWrite(statistics->write_count, [&](std::span<const iovec> pieces) {
+      return writev(device_->queues[0].get(), pieces.data(), static_cast<int>(pieces.size())) >= 0;
+    });
+  } else {
+    storage_.port_commits().tap_write_count.Set(statistics->write_count);
   }
-  storage_.port_commits().tap_write_count.Set(statistics->write_count);
   return statistics;
 }
 

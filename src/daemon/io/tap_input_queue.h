@@ -10,6 +10,7 @@
 #include "core/config/class_plan.h"
 #include "daemon/io/held_fragments.h"
 #include "daemon/io/open_datagrams.h"
+#include "daemon/io/run_policy.h"
 #include "daemon/io/tap_frame_store.h"
 
 namespace suvi {
@@ -18,15 +19,6 @@ namespace suvi {
 using FlowFilter = std::function<bool(const FlowKey& flow, TrafficClass traffic_class)>;
 // Flows of one class with the same result get the same answer from the FlowFilter.
 using DestinationFunction = std::function<size_t(const FlowKey& flow)>;
-
-// Decides which frames of a large TCP segment stay together as a run; see core/wire/run.h.
-struct RunPolicy {
-  // For the segment that is being read.
-  std::function<size_t(const FlowKey& flow, TrafficClass traffic_class)> get_max_count =
-      [](const FlowKey&, TrafficClass) { return 1; };
-  // Whether the switch can take a run now.
-  std::function<bool()> can_accept = [] { return true; };
-};
 
 // What a TAP host has sent and its link has yet to carry: the transmit queue of its NIC.
 //

@@ -35,10 +35,14 @@ ClassSet GetAcceptedClasses(const SimulatedSwitch& process, HostPortIndex port) 
 
 // `process` must have the setting ingress_buffer.
 size_t GetIngressBound(const SimulatedSwitch& process, HostPortIndex port) {
-  const size_t packet_count = process.config().settings.ingress_buffer.value();
+  // A buffer with any room takes a whole run.
+  const size_t packet_count =
+      process.config().settings.ingress_buffer.value() + process.config().max_run_packet_count - 1;
   const size_t class_count = std::popcount(GetAcceptedClasses(process, port));
   // A class also takes packets that follow their flow, and a port learns a class only by reading.
-  return class_count <= 1 ? packet_count : class_count * (2 * packet_count + 1);
+  return class_count <= 1
+             ? packet_count
+             : class_count * (2 * packet_count + process.config().max_run_packet_count);
 }
 
 void CheckBounds(const SimulatedSwitch& process) {
@@ -66,9 +70,10 @@ void CheckHostPortBounds(const SimulatedSwitch& process, size_t rack_count, Clas
   const SwitchConfig& config = process.config();
   const Settings& settings = config.settings;
   if (!config.is_tor() || !(settings.ingress_buffer || settings.egress_buffer)) return;
-  // Each channel may add one packet that is ready to a full egress buffer.
+  // Each channel may add one packet or run that is ready to a full egress buffer.
   const size_t egress_bound =
-      std::popcount(used_classes) * (settings.egress_buffer.value_or(UINT32_MAX) + rack_count);
+      std::popcount(used_classes) * (size_t{settings.egress_buffer.value_or(UINT32_MAX)} - 1 +
+                                     (rack_count + 1) * config.max_run_packet_count);
   if (process.state() == ProcessState::kDead) return;
   for (const HostPortView& port : process.core().Inspect().host_ports) {
     Require(

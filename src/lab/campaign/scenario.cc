@@ -298,6 +298,13 @@ std::string FormatImpairments(const Scenario& scenario) {
       FormatDutyCycles(scenario.topology, scenario.model.duty_cycles));
 }
 
+void AddRuns(Choices& choices, Scenario& scenario) {
+  scenario.topology.settings.max_run_packets = choices.Pick({2, 4, 8, 21, 63});
+  scenario.traffic.repeat_fraction = choices.Pick({0.7, 0.95});
+  scenario.traffic.max_burst_packets = std::max(scenario.traffic.max_burst_packets, 30U);
+  scenario.model.stream_buffer_bytes *= choices.Pick({1, 30, 30});
+}
+
 }  // namespace
 
 std::string FormatDutyCycles(const Topology& topology, std::span<const DutyCycle> cycles) {
@@ -330,8 +337,9 @@ std::vector<DutyCycle> GenerateDutyCycles(Choices& choices, size_t switch_count)
 }
 
 Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
-  const bool has_ipv6 = variant == ScenarioVariant::kIpv6;
-  if (has_ipv6) {
+  const bool has_runs = variant == ScenarioVariant::kRuns;
+  const bool has_ipv6 = variant == ScenarioVariant::kIpv6 || (has_runs && seed % 4 == 0);
+  if (has_ipv6 || has_runs) {
     using enum ScenarioVariant;
     variant = Choices(MixBits(seed) + 6)
                   .Pick({kDefault, kDefault, kDefault, kShortHold, kApply, kCrashes, kStaleState,
@@ -369,6 +377,7 @@ Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
     AddCrashes(choices, scenario);
   }
   if (choices.DrawChance(0.5)) scenario.topology.settings.send_groups = 2;
+  if (has_runs) AddRuns(choices, scenario);
   return scenario;
 }
 

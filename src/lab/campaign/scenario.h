@@ -41,6 +41,8 @@ struct TrafficMix {
   uint32_t max_burst_packets = 1;
   uint32_t flows_per_host = 1;
   bool has_only_small_packets = false;
+  // The probability that a packet in a burst has the size and headers of the one before it.
+  double repeat_fraction = 0;
   // The probability that a flow goes to host 0.
   double incast_fraction = 0;
   // The probabilities that a packet is an IP fragment, or a frame that the ToR must
@@ -99,11 +101,14 @@ enum class ScenarioVariant : uint8_t {
   kMoves,
   // The same seed of one of several other variants, with half of the flows on IPv6.
   kIpv6,
+  // The same, but hosts repeat their packets' headers, and the ToRs make runs of them, however slow
+  // the links are. Every fourth seed has IPv6.
+  kRuns,
 };
 template <>
-inline constexpr auto kEnumNames<ScenarioVariant> =
-    std::to_array<std::string_view>({"default", "short-hold", "slow-checks", "apply", "crashes",
-                                     "stale-state", "overload", "late-batches", "moves", "ipv6"});
+inline constexpr auto kEnumNames<ScenarioVariant> = std::to_array<std::string_view>(
+    {"default", "short-hold", "slow-checks", "apply", "crashes", "stale-state", "overload",
+     "late-batches", "moves", "ipv6", "runs"});
 
 struct Scenario {
   uint64_t seed = 0;

@@ -95,7 +95,12 @@ void TestHosts::ScheduleBurst(uint32_t& remaining_count) {
   const TimePoint time = *start_time_ + choices_.DrawUniform(scenario_.duration);
   auto& backlog = hosts_[ledger_.flows()[flow].source].backlog;
   uint32_t count = std::min(choices_.DrawBetween(1, traffic.max_burst_packets), remaining_count);
-  for (remaining_count -= count; count > 0; --count) {
+  remaining_count -= count;
+  for (uint32_t index = 0; index < count; ++index) {
+    if (index > 0 && traffic.repeat_fraction > 0 && choices_.DrawChance(traffic.repeat_fraction)) {
+      backlog.push_back(ScheduledPacket(backlog.back()));
+      continue;
+    }
     TestPacket packet = DrawPacket();
     if (choices_.DrawChance(traffic.odd_frame_fraction)) {
       packet.defect = static_cast<FrameDefect>(

@@ -9,6 +9,7 @@
 #include "core/custody/custody_layout.h"
 #include "core/runtime/switch_limits.h"
 #include "core/wire/ip_packet.h"
+#include "core/wire/stream_run.h"
 #include "emulation/ideal_driver.h"
 
 namespace suvi {
@@ -142,8 +143,8 @@ void SimulatedSwitch::Kill() {
     // The holders keep its connections open.
     HostPort& port = host_ports_[index];
     port.blocked_size = 0;
-    if (counters->host_ports[index].rx_frames.Get() >
-        std::exchange(port.handled_frame_index, std::nullopt).value_or(UINT64_MAX)) {
+    for (uint64_t frame_index = std::exchange(port.handled_frame_index, {}).value_or(UINT64_MAX);
+         frame_index < counters->host_ports[index].rx_frames.Get(); ++frame_index) {
       port.connections.front()->GetInput(port.handled_class).ReadFrame();
     }
   }
@@ -365,17 +366,27 @@ size_t SimulatedSwitch::WriteFrames(HostPortIndex port, std::span<const iovec> f
   // Like a socket, it refuses a write before the process has noticed that the host closed it.
   if (host_port.output->is_closed) return 0;
   StreamPipe& pipe = host_port.output->to_host;
-  if (!frames.empty() && pipe.GetFreeSpace() >= frames[0].iov_len) WakeHost(port);
   write_progress_ = {shared_state_.counters().commits.count.Get()};
+  host_port.blocked_size = 0;
   size_t written_count = 0;
   for (const iovec& frame : frames) {
-    if (pipe.GetFreeSpace() < frame.iov_len) break;
-    write_progress_.written_size += pipe.Write(GetBytes(frame));
-    work_.bytes += frame.iov_len;
+    const std::optional<PacketRunFrames> run = PacketRunFrames::Parse(frame);
+    const size_t size = run ? run->stream_size() : frame.iov_len;
+    if (!pipe.CanWrite(size)) {
+      host_port.blocked_size = size;
+      break;
+    }
+    if (written_count == 0) WakeHost(port);
+    if (!run) pipe.Append(GetBytes(frame));
+    for (size_t index = 0; run && index < run->count(); ++index) {
+      pipe.Append(run->header());
+      pipe.Append(run->GetPacket(index));
+    }
+    write_progress_.written_size += size;
+    work_.bytes += size;
     CountStep();
     ++written_count;
   }
-  host_port.blocked_size = written_count < frames.size() ? frames[written_count].iov_len : 0;
   ++work_.host_transfers;
   work_.host_frames += written_count;
   return written_count;
@@ -424,6 +435,18 @@ ClassSet SimulatedSwitch::GetReadyClasses(HostPortIndex port,
   return core_->CanReadFrame(port) ? waiting : 0;
 }
 
+size_t SimulatedSwitch::CountNextFrames(HostPortIndex port, const StreamPipe& pipe) {
+  // Runs save CPU time, which costs the network model nothing.
+  if (config_.max_run_packet_count == 1 || (model_.is_ideal && !config_.settings.max_run_packets) ||
+      CountRunFrames(pipe.GetVisibleContents(), 2) == 1) {
+    return 1;
+  }
+  const IpPacket packet = ParseIpFrame(pipe.PeekFrame().value()).value();
+  return CountRunFrames(pipe.GetVisibleContents(),
+                        core_->GetMaxRunPacketCount(port, packet.destination(),
+                                                    core_->class_plan().Classify(packet)));
+}
+
 void SimulatedSwitch::ReadHostPort(HostPortIndex port) {
   HostPort& host_port = host_ports_[port];
   for (auto& connections = host_port.connections; !connections.empty(); connections.pop_front()) {
@@ -432,16 +455,19 @@ void SimulatedSwitch::ReadHostPort(HostPortIndex port) {
     while (const ClassSet ready = GetReadyClasses(port, connection)) {
       host_port.handled_class = host_port.scheduler.Select(ready);
       StreamPipe& pipe = connection.GetInput(host_port.handled_class);
-      const Bytes frame = pipe.PeekFrame().value();
+      const size_t count = CountNextFrames(port, pipe);
+      thread_local std::vector<uint8_t> run_buffer;
+      const Bytes frame = count == 1 ? pipe.PeekFrame().value()
+                                     : JoinRunFrames(pipe.GetContents(), count, run_buffer);
       host_port.handled_frame_index = shared_state_.counters().host_ports[port].rx_frames.Get();
       core_->HandleFrame(port, frame, now_ + clock_offset_,
-                         /*is_stale=*/&connection != host_port.output.get());
+                         /*is_stale=*/&connection != host_port.output.get(), count);
       host_port.handled_frame_index.reset();
       host_port.scheduler.Charge(host_port.handled_class, frame.size(), ready,
                                  config_.classes.minimum_shares);
       ++work_.host_frames;
       work_.bytes += frame.size();
-      pipe.ReadFrame();
+      for (size_t index = 0; index < count; ++index) pipe.ReadFrame();
     }
     if (work_.host_frames > frame_count) {
       WakeHost(port);

@@ -126,7 +126,7 @@ class SimulatedSwitch : private SwitchOutput {
     ClassScheduler scheduler;
 
     [[nodiscard]] bool CanResumeWrite() const {
-      return blocked_size > 0 && output->to_host.GetFreeSpace() >= blocked_size;
+      return blocked_size > 0 && output->to_host.CanWrite(blocked_size);
     }
     [[nodiscard]] std::shared_ptr<SimulatedConnection> FindOpenConnection() const {
       return connections.empty() || connections.back()->is_closed ? nullptr : connections.back();
@@ -155,6 +155,8 @@ class SimulatedSwitch : private SwitchOutput {
   // Returns the classes of `connection` whose next frames the core takes now.
   [[nodiscard]] ClassSet GetReadyClasses(HostPortIndex port,
                                          const SimulatedConnection& connection) const;
+  // How many of the first frames of `pipe` the core takes as one.
+  size_t CountNextFrames(HostPortIndex port, const StreamPipe& pipe);
   void ReadHostPort(HostPortIndex port);
   [[nodiscard]] bool IsHostPortReady(HostPortIndex port) const;
   void WakeHost(HostPortIndex port);

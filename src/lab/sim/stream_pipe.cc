@@ -10,7 +10,7 @@
 namespace suvi {
 
 std::optional<Bytes> StreamPipe::PeekFrame() const {
-  const Bytes contents = visible_size_ ? GetContents().first(*visible_size_) : GetContents();
+  const Bytes contents = GetVisibleContents();
   if (contents.size() < kLengthPrefixSize) return std::nullopt;
   const size_t frame_size = LoadInteger<uint32_t>(contents.data());
   if (contents.size() - kLengthPrefixSize < frame_size) return std::nullopt;
@@ -18,14 +18,18 @@ std::optional<Bytes> StreamPipe::PeekFrame() const {
 }
 
 size_t StreamPipe::Write(Bytes data) {
+  const Bytes accepted = data.first(std::min(data.size(), GetFreeSpace()));
+  Append(accepted);
+  return accepted.size();
+}
+
+void StreamPipe::Append(Bytes data) {
   // Compacting only when half is consumed moves each byte at most once on average.
   if (read_offset_ >= GetContents().size()) {
     buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<ptrdiff_t>(read_offset_));
     read_offset_ = 0;
   }
-  const Bytes accepted = data.first(std::min(data.size(), GetFreeSpace()));
-  buffer_.insert(buffer_.end(), accepted.begin(), accepted.end());
-  return accepted.size();
+  buffer_.insert(buffer_.end(), data.begin(), data.end());
 }
 
 void StreamPipe::WriteFrame(Bytes frame) {

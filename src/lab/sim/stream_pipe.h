@@ -14,7 +14,17 @@ class StreamPipe {
   // `capacity` must hold the largest frame and its length.
   explicit StreamPipe(size_t capacity) : capacity_(capacity) {}
 
-  [[nodiscard]] size_t GetFreeSpace() const { return capacity_ - GetContents().size(); }
+  [[nodiscard]] size_t GetFreeSpace() const {
+    return capacity_ - std::min(capacity_, GetContents().size());
+  }
+  // An empty pipe takes a write of any size whole, as a Unix socket does for that of a run.
+  [[nodiscard]] bool CanWrite(size_t size) const {
+    return std::min(size, capacity_) <= GetFreeSpace();
+  }
+  // The part of GetContents that the reader sees.
+  [[nodiscard]] Bytes GetVisibleContents() const {
+    return visible_size_ ? GetContents().first(*visible_size_) : GetContents();
+  }
   // Valid until the next Write.
   [[nodiscard]] Bytes GetContents() const { return Bytes(buffer_).subspan(read_offset_); }
   // Returns the first frame, without its length, if all of it has been written.
@@ -26,6 +36,8 @@ class StreamPipe {
 
   // Appends as much of `data` as fits, and returns that size.
   size_t Write(Bytes data);
+  // Appends all of `data`, also beyond the capacity.
+  void Append(Bytes data);
   // Appends `frame` behind its length. Both must fit.
   void WriteFrame(Bytes frame);
   // Consumes and returns the frame that PeekFrame returns.

@@ -58,6 +58,18 @@ inline Frame BuildFrame(const TestSegment& segment) {
   return frame;
 }
 
+// A frame as the core writes it, whose UDP packets have consecutive identifications.
+inline Frame BuildPrefixedPacketRun(uint16_t first_id, size_t packet_count) {
+  Frame run(kLengthPrefixSize);
+  for (size_t index = 0; index < packet_count; ++index) {
+    const auto id = static_cast<uint16_t>(first_id + index);
+    const Frame frame = BuildFrame({.sequence = id, .id = id, .protocol = IPPROTO_UDP});
+    run.insert(run.end(), frame.begin() + (index == 0 ? 0 : kEthernetHeaderSize), frame.end());
+  }
+  StoreInteger<uint32_t>(run.data(), (packet_count - 1) << 24 | (run.size() - kLengthPrefixSize));
+  return run;
+}
+
 inline VirtioHeader MakeGsoHeader(size_t gso_size) {
   return {.flags = VirtioHeader::kNeedsChecksum,
           .gso_type = VirtioHeader::kGsoTcpV4,

@@ -458,11 +458,90 @@ TEST_F(PortKillTest, DevicesWriteCountDecidesAnInterruptedTapWrite) {
                                                         throw std::runtime_error("killed");
                                                       }),
                  std::runtime_error);
-    FrameCoalescer(storage_).ResolveInterruptedWrite(write_count);
+    FrameCoalescer(storage_).ResolveInterruptedWrite(write_count, {});
     const WriteProgress progress = storage_.commits.GetWriteProgress();
     EXPECT_EQ(progress.started_frames, started);
     EXPECT_EQ(progress.finished_frames, finished);
   }
+}
+
+TEST_F(PortKillTest, TapDeviceGetsEachPacketOfARunOnceWhereverItsWriterIsKilled) {
+  constexpr uint16_t kPacketCount = 4;
+  Frame run = BuildPrefixedPacketRun(0, kPacketCount);
+  const std::vector<iovec> frames = {{run.data(), run.size()}};
+  // A write has two steps, before and after the kernel takes it. Two processes are killed.
+  for (int kill_steps = 0; kill_steps < 4 * kPacketCount * kPacketCount; ++kill_steps) {
+    std::vector<uint16_t> ids;
+    int step_count = kill_steps % (2 * kPacketCount);
+    const FrameCoalescer::Writer write = [&](std::span<const iovec> pieces) {
+      if (step_count-- == 0) throw std::runtime_error("killed");
+      ids.push_back(LoadInteger<uint16_t>(static_cast<const uint8_t*>(pieces[1].iov_base) +
+                                          kEthernetHeaderSize + kIpv4IdOffset));
+      if (step_count-- == 0) throw std::runtime_error("killed");
+      return true;
+    };
+    storage_.port_commits().tap_write_count.Set(0);
+    EXPECT_THROW(FrameCoalescer(storage_).WriteFrames(frames, write), std::runtime_error);
+    step_count = kill_steps / (2 * kPacketCount);
+    try {
+      FrameCoalescer(storage_).ResolveInterruptedWrite(ids.size(), write);
+    } catch (const std::runtime_error&) {
+      FrameCoalescer(storage_).ResolveInterruptedWrite(ids.size(), write);
+    }
+    const WriteProgress progress = storage_.commits.GetWriteProgress();
+    EXPECT_EQ(progress.started_frames, progress.finished_frames);
+    step_count = -1;
+    if (progress.finished_frames.none()) FrameCoalescer(storage_).WriteFrames(frames, write);
+    EXPECT_EQ(ids, std::vector<uint16_t>({0, 1, 2, 3})) << kill_steps;
+    EXPECT_EQ(storage_.port_commits().tap_write_count.Get(), kPacketCount);
+  }
+  EXPECT_EQ(storage_.counters.unread.Get(), 0);
+}
+
+TEST_F(PortKillTest, RestOfARunThatATapDeviceRefusesIsCounted) {
+  Frame run = BuildPrefixedPacketRun(0, 5);
+  const std::vector<iovec> frames(2, {run.data(), run.size()});
+  int write_count = 0;
+  EXPECT_EQ(FrameCoalescer(storage_).WriteFrames(
+                frames, [&](std::span<const iovec> /*pieces*/) { return write_count++ < 2; }),
+            1);
+  EXPECT_EQ(storage_.counters.unread.Get(), 3);
+}
+
+TEST_F(PortKillTest, StreamPortReturnsEachPacketOfItsRunsOnce) {
+  HostIoState state = Connect();
+  std::string unsent;
+  uint16_t next_id = 0;
+  for (int kill_index = 0; kill_index < kKillCount && !HasFailure(); ++kill_index) {
+    RunAndKill(
+        [&] {
+          StreamHostPort port(socket_path_, 1e6, std::chrono::seconds(5), storage_,
+                              std::move(state));
+          port.SetRunPolicy({.get_max_count = [](const FlowKey&, TrafficClass) { return 7; }});
+          for (;; port.BeginBatch({})) {
+            while (const auto frame = port.ReadFrame(kAllClasses)) {
+              const Frame run =
+                  BuildPrefixedPacketRun(storage_.rx_frames(), port.input_packet_count());
+              if (!std::ranges::equal(*frame, Bytes(run).subspan(kLengthPrefixSize))) return;
+              storage_.counters.host_ports[0].rx_frames.Add(port.input_packet_count());
+              storage_.counters.accepted.Add(port.input_packet_count() > 1 ? 1 : 0);
+            }
+            port.FinishReading();
+          }
+        },
+        [&] { return storage_.rx_frames(); },
+        [&] {
+          while (unsent.size() < 30'000) {
+            const Frame frame = BuildPrefixedPacketRun(next_id++, 1);
+            unsent.append(frame.begin(), frame.end());
+          }
+          const size_t size = 1 + random_.DrawBelow(30'000);
+          unsent.erase(
+              0, std::max<ssize_t>(send(client_.get(), unsent.data(), size, MSG_DONTWAIT), 0));
+        });
+  }
+  EXPECT_GE(storage_.counters.accepted.Get(), kKillCount / 2);
+  EXPECT_EQ(storage_.counters.refused.GetTotal(), 0);
 }
 
 TEST_F(PortKillTest, AlteredTapInputIsDiscardedAndCounted) {

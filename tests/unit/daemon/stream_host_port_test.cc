@@ -118,6 +118,24 @@ TEST_F(StreamHostPortTest, DatagramsOfOneClassOnTwoConnectionsDoNotInterleave) {
   EXPECT_THAT(ids, ElementsAre(1, 1, 2, 2));
 }
 
+TEST_F(StreamHostPortTest, WritesRunsAsTheirPacketsFrames) {
+  const FileDescriptor client = ConnectClient(path);
+  BeginBatch(false);
+  std::vector<std::string> frames;
+  std::string expected;
+  uint16_t id = 0;
+  for (const size_t packet_count : {3, 1, 20, 20, 2}) {
+    const Frame run = BuildPrefixedPacketRun(id, packet_count);
+    frames.emplace_back(run.begin(), run.end());
+    for (size_t index = 0; index < packet_count; ++index) {
+      const Frame frame = BuildPrefixedPacketRun(id++, 1);
+      expected.append(frame.begin(), frame.end());
+    }
+  }
+  EXPECT_EQ(WriteFrames(frames), frames.size());
+  EXPECT_TRUE(ReceiveWaitingText(client) == expected);
+}
+
 TEST_F(StreamHostPortTest, ReadsOldConnectionsFirstAndWritesToTheNewest) {
   SendText(ConnectClient(path), EncodeFrame("first") + EncodeFrame("truncated").substr(0, 7));
   const FileDescriptor superseded_client = ConnectClient(path);

@@ -37,6 +37,13 @@ TEST(StaleStateCampaignTest, FindsNoViolation) {
   EXPECT_GT(totals.received_count, totals.sent_count / 2);
 }
 
+TEST(RunsCampaignTest, FindsNoViolation) {
+  const CampaignTotals totals = RunCampaign(
+      {.seed_count = 2 * kSeedsPerTest, .variant = ScenarioVariant::kRuns, .max_failure_count = 1});
+  EXPECT_EQ(totals.failure_count, 0);
+  EXPECT_GT(totals.received_count, totals.sent_count / 2);
+}
+
 TEST(MovesCampaignTest, FindsNoViolation) {
   const CampaignTotals totals = RunCampaign(
       {.seed_count = kSeedsPerTest, .variant = ScenarioVariant::kMoves, .max_failure_count = 1});
