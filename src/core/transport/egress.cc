@@ -396,6 +396,7 @@ bool Egress::DiscardIfAbandoned(HostPortIndex port, Packet* packet) {
                                   ? channel.GetWritableBegin()
                                   : log_.GetReplacedRecord(key, packet->owner).GetWritableBegin();
   if (packet->sequence >= cumulative) return false;
+  if (packet->is_fragment) ports_[port].gate->FinishFragment(*packet);
   replaced_packets_.erase({&channel, packet->owner, packet->sequence});
   --channel.queued_count;
   AddPacketCount(key, -packet->packet_count);
@@ -434,6 +435,7 @@ void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
   }
   --channel.queued_count;
   AddPacketCount(key, -packet->packet_count);
+  if (packet->is_fragment) ports_[port].gate->FinishFragment(*packet);
   ++ports_[port].progress_count;
   ++ports_[port].write_count;
   context_.counters.host_classes[port][key.traffic_class].received.Record(packet->ip_size,
@@ -478,8 +480,14 @@ uint32_t Egress::GetGrant(EgressChannelKey key) {
   if (!ports_[key.port].is_connected) return 0;
   const Buffer& buffer = GetBuffer(key);
   const size_t total = context_.limits.egress_grant;
-  return std::max(total / buffer.active_channel_count,
-                  total - std::min(total, buffer.packet_count));
+  const size_t grant =
+      std::max(total / buffer.active_channel_count, total - std::min(total, buffer.packet_count));
+  // Two hosts of a rack could each fill the grant of the class that the other's datagram needs.
+  const FragmentGate* gate = ports_[key.port].gate.get();
+  return gate == nullptr
+             ? grant
+             : grant + std::min(gate->CountHeldPackets(key.source_rack, key.traffic_class),
+                                context_.limits.egress_buffer / 2);
 }
 
 void Egress::SendReport(ActiveChannel& active) {

@@ -40,15 +40,32 @@ FragmentGate::Source& FragmentGate::GetSource(SourceKey key) {
   const auto [entry, is_new] = sources_.try_emplace(key);
   Source& source = entry->second;
   if (!is_new) return source;
-  source.slot_index = MixBits(uint64_t{key.first} << 32 | key.second) % stored_classes_.size();
-  source.active_classes = inherited_classes_[source.slot_index];
+  source.slot_index = key.second % stored_classes_.size();
   source.fragment_count = kMaxOvertakingCount;
   for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
-    if ((source.active_classes & GetClassBit(index)) != 0) {
+    if ((inherited_classes_[source.slot_index] & GetClassBit(index)) != 0) {
       source.open_datagrams.push_back({.traffic_class = index});
     }
   }
+  StoreUnfinishedClasses(source);
   return source;
+}
+
+void FragmentGate::StoreUnfinishedClasses(Source& source) {
+  ClassSet open_classes = 0;
+  for (const OpenDatagram& datagram : source.open_datagrams) {
+    open_classes |= GetClassBit(datagram.traffic_class);
+  }
+  ClassSet classes = 0;
+  for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+    Lane& lane = source.lanes[index];
+    uint32_t& lane_count = lane_counts_[source.slot_index][index];
+    lane_count -= lane.is_unfinished ? 1 : 0;
+    lane.is_unfinished = lane.unwritten_count > 0 || (open_classes & GetClassBit(index)) != 0;
+    lane_count += lane.is_unfinished ? 1 : 0;
+    if (lane_count > 0) classes |= GetClassBit(index);
+  }
+  stored_classes_[source.slot_index] = classes;
 }
 
 bool FragmentGate::TryPassSlowly(Packet* packet) {
@@ -62,6 +79,7 @@ bool FragmentGate::TryPassSlowly(Packet* packet) {
   }
   if (!source.has_held_packets()) holding_sources_.push_back(&source);
   held_packets.PushBack(packet);
+  source.lanes[packet->traffic_class].held_count += packet->packet_count;
   return false;
 }
 
@@ -71,6 +89,7 @@ void FragmentGate::RecordFragment(Source& source, const Packet& fragment) {
   const FragmentInfo info(*packet);
   const TrafficClass traffic_class = fragment.traffic_class;
   ++source.fragment_count;
+  ++source.lanes[traffic_class].unwritten_count;
   source.release_time = std::max(source.release_time, fragment.ready_time);
   source.lanes[traffic_class].silent_time = source.lanes[traffic_class].outage_time = {};
   std::erase_if(source.open_datagrams, [&](const OpenDatagram& datagram) {
@@ -78,10 +97,27 @@ void FragmentGate::RecordFragment(Source& source, const Packet& fragment) {
            (datagram.hash ? *datagram.hash == info.datagram_hash
                           : datagram.traffic_class == traffic_class);
   });
-  if (info.is_last) return;
-  source.open_datagrams.push_back({info.datagram_hash, source.fragment_count, traffic_class});
-  source.active_classes |= GetClassBit(traffic_class);
-  stored_classes_[source.slot_index] |= GetClassBit(traffic_class);
+  if (!info.is_last) {
+    source.open_datagrams.push_back({info.datagram_hash, source.fragment_count, traffic_class});
+  }
+  StoreUnfinishedClasses(source);
+}
+
+void FragmentGate::FinishFragment(const Packet& fragment) {
+  const auto entry = sources_.find({fragment.source_rack, fragment.sender});
+  if (entry == sources_.end()) return;
+  size_t& unwritten_count = entry->second.lanes[fragment.traffic_class].unwritten_count;
+  // It is zero for a fragment that RemoveRack has returned or forgotten.
+  if (unwritten_count > 0 && --unwritten_count == 0) StoreUnfinishedClasses(entry->second);
+}
+
+size_t FragmentGate::CountHeldPackets(RackId rack, TrafficClass traffic_class) const {
+  size_t count = 0;
+  for (auto entry = sources_.lower_bound({rack, 0});
+       entry != sources_.end() && entry->first.first == rack; ++entry) {
+    count += entry->second.lanes[traffic_class].held_count;
+  }
+  return count;
 }
 
 ClassSet FragmentGate::GetReadyClasses() const {
@@ -100,6 +136,7 @@ Packet* FragmentGate::PopPacket(TrafficClass traffic_class) {
   Source& source = **entry;
   holding_sources_.erase(entry);
   Packet* packet = source.lanes[traffic_class].held_packets.PopFront();
+  source.lanes[traffic_class].held_count -= packet->packet_count;
   if (source.has_held_packets()) holding_sources_.push_back(&source);
   packet->ready_time = std::max(packet->ready_time, source.release_time);
   if (packet->is_fragment) RecordFragment(source, *packet);
@@ -112,7 +149,10 @@ void FragmentGate::RemoveRack(RackId rack, PacketQueue& packets) {
     std::erase(holding_sources_, &entry->second);
     for (Lane& lane : entry->second.lanes) {
       lane.held_packets.Drain([&](Packet* packet) { packets.PushBack(packet); });
+      lane.unwritten_count = 0;
     }
+    entry->second.open_datagrams.clear();
+    StoreUnfinishedClasses(entry->second);
   }
 }
 
@@ -123,8 +163,8 @@ void FragmentGate::AdvanceTimers(SourceKey key, Source& source, const PortView& 
   const bool is_alive = view.is_rack_alive(key.first, context_.now - max_gap);
   const Duration elapsed_time = std::min(context_.now - period_time_, max_gap);
   for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
-    if ((source.active_classes & GetClassBit(index)) == 0) continue;
     Lane& lane = source.lanes[index];
+    if (!lane.is_unfinished) continue;
     (is_alive ? lane.silent_time : lane.outage_time) += elapsed_time;
     if (lane.silent_time < GetTimeout(limits) && lane.outage_time < limits.give_up_timeout)
       continue;
@@ -134,23 +174,27 @@ void FragmentGate::AdvanceTimers(SourceKey key, Source& source, const PortView& 
     }
     std::erase_if(source.open_datagrams,
                   [&](const OpenDatagram& datagram) { return datagram.traffic_class == index; });
-    source.active_classes &= ~GetClassBit(index);
-    inherited_classes_[source.slot_index] &= ~GetClassBit(index);
+    StoreUnfinishedClasses(source);
     source.release_time = std::max(source.release_time, context_.now);
   }
 }
 
 void FragmentGate::EndPeriod(const PortView& view) {
-  if (context_.now >= inheritance_end_time_) inherited_classes_ = {};
-  FragmentState::OpenClasses classes = inherited_classes_;
+  if (context_.now >= inheritance_end_time_) {
+    inheritance_end_time_ = kNever;
+    inherited_classes_ = {};
+    for (size_t index = 0; index < stored_classes_.size(); ++index) {
+      if (lane_counts_[index] == PerClass<uint32_t>{}) stored_classes_[index] = 0;
+    }
+  }
   for (auto entry = sources_.begin(); entry != sources_.end();) {
     Source& source = entry->second;
     AdvanceTimers(entry->first, source, view);
-    classes[source.slot_index] |= source.active_classes;
-    const bool is_idle = source.active_classes == 0 && !source.has_held_packets();
+    // A new source would inherit again.
+    const bool is_idle = inherited_classes_[source.slot_index] == 0 && !source.has_held_packets() &&
+                         std::ranges::none_of(source.lanes, &Lane::is_unfinished);
     entry = is_idle ? sources_.erase(entry) : std::next(entry);
   }
-  stored_classes_ = classes;
   period_time_ = context_.now;
 }
 

@@ -20,7 +20,8 @@ namespace suvi {
 // packets of its source and class. No datagram waits to be complete, since its fragments need not
 // fit a buffer or a grant together. A class that sends no further fragment times out.
 //
-// The classes with open datagrams are stored, so that the next process waits for them too.
+// A source's class is *unfinished* while it has an open datagram, or a fragment that has passed and
+// is not written. That is stored, and the next process waits for a fragment of each such class.
 class FragmentGate {
  public:
   // Leaves the rest of the distance to datagrams that the source has interleaved itself.
@@ -43,6 +44,9 @@ class FragmentGate {
   [[nodiscard]] ClassSet GetReadyClasses() const;
   // Returns a held packet that may pass now.
   Packet* PopPacket(TrafficClass traffic_class);
+  // For each fragment that has left the gate, once it is written or discarded.
+  void FinishFragment(const Packet& fragment);
+  [[nodiscard]] size_t CountHeldPackets(RackId rack, TrafficClass traffic_class) const;
   // Forgets the sources in `rack`, and appends their held packets to `packets`.
   void RemoveRack(RackId rack, PacketQueue& packets);
   // Do not call it while the host is blocked. The timeout is longer while a rack is not alive.
@@ -70,6 +74,10 @@ class FragmentGate {
   // One class of a source.
   struct Lane {
     PacketQueue held_packets;
+    // Counts each packet of a run.
+    size_t held_count = 0;
+    size_t unwritten_count = 0;
+    bool is_unfinished = false;
     // Both are since its latest fragment: the time in which another could have come, and the time
     // in which its rack was not alive.
     Duration silent_time{};
@@ -89,9 +97,6 @@ class FragmentGate {
 
     // In FragmentState::OpenClasses.
     size_t slot_index = 0;
-    // Those that have opened a datagram, and have not timed out since. A last fragment does not
-    // remove its class, because a kill can still keep it from the host.
-    ClassSet active_classes = 0;
     uint64_t fragment_count = 0;
     // No held packet begins to cross the host link earlier.
     TimePoint release_time;
@@ -103,6 +108,8 @@ class FragmentGate {
   bool TryPassSlowly(Packet* packet);
   Source& GetSource(SourceKey key);
   void RecordFragment(Source& source, const Packet& fragment);
+  // Call it after any change of the source's open datagrams or unwritten fragments.
+  void StoreUnfinishedClasses(Source& source);
   void AdvanceTimers(SourceKey key, Source& source, const PortView& view);
 
   SwitchContext& context_;
@@ -110,6 +117,8 @@ class FragmentGate {
   // Of the previous process. New sources inherit them until inheritance_end_time_.
   FragmentState::OpenClasses inherited_classes_;
   TimePoint inheritance_end_time_;
+  // The lanes that are unfinished, by the index in stored_classes_.
+  std::array<PerClass<uint32_t>, std::tuple_size_v<FragmentState::OpenClasses>> lane_counts_{};
   // Of the last EndPeriod.
   TimePoint period_time_;
   std::map<SourceKey, Source> sources_;

@@ -99,6 +99,7 @@ class ClassTest : public testing::Test {
   void AcceptPacket(std::vector<uint8_t>& bytes, TrafficClass traffic_class,
                     std::optional<uint32_t> flow_hash) {
     StoreInteger<uint16_t>(&bytes[kNumberOffset], ++packet_number_);
+    StoreInteger<uint32_t>(&bytes[12], source_address_);
     SetIpSize(bytes.data(), bytes.size());
     source_.counters->accepted.Add();
     const IpPacket packet = IpPacket::Parse(bytes).value();
@@ -164,6 +165,7 @@ class ClassTest : public testing::Test {
   static constexpr Duration kStep = std::chrono::milliseconds(1);
   static constexpr ClassSet kBulkSet = GetClassBit(kBulkClass);
 
+  Ipv4Address source_address_ = 0;
   uint64_t seed_ = 0;
   TimePoint now_;
   Tor<Ingress> source_{0};

@@ -79,6 +79,27 @@ TEST_F(FragmentGateTest, OpenDatagramOutlastsARestartOfTheEgress) {
   ExpectAllReassembled();
 }
 
+TEST_F(FragmentGateTest, WrittenDatagramDelaysNothingAfterARestartOfTheEgress) {
+  SendFragments(kBulkClass, 0, 0, kFragmentCount);
+  RunFor(10ms);
+  RestartEgress();
+  SendTrainingDatagrams(20);
+  RunFor(20ms);
+  ExpectAllInOrder();
+}
+
+TEST_F(FragmentGateTest, HeldPacketsLeaveTheirChannelsGrantToOtherSources) {
+  SendFragments(kBulkClass, 0, 0, 1);
+  RunFor(10ms);
+  SendTrainingDatagrams(static_cast<int>(limits().egress_grant) / kFragmentCount + 10);
+  RunFor(150ms);
+  source_address_ = source_.process->context.config.addresses.GetHostAddress({0, 0});
+  SendTrainingDatagrams(1);
+  RunFor(150ms);
+  EXPECT_EQ(numbers_.back(), packet_number_);
+  EXPECT_LT(numbers_.size(), 64);
+}
+
 TEST_F(FragmentGateTest, OpenDatagramOutlastsAnOutageOfTheIngress) {
   InterruptBulkDatagram();
   SetReverseRoute(false);
