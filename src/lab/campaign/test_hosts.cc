@@ -98,7 +98,7 @@ void TestHosts::ScheduleBurst(uint32_t& remaining_count) {
   remaining_count -= count;
   for (uint32_t index = 0; index < count; ++index) {
     if (index > 0 && traffic.repeat_fraction > 0 && choices_.DrawChance(traffic.repeat_fraction)) {
-      backlog.push_back(ScheduledPacket(backlog.back()));
+      backlog.push_back(backlog.back());
       continue;
     }
     TestPacket packet = DrawPacket();
