@@ -7,7 +7,7 @@
 
 namespace suvi {
 
-// Selects the outages that a switch of a large fabric does not flood, so that a dead switch costs
+// Selects the outages that a switch does not flood, so that a dead switch costs
 // about two entries instead of several from each of its neighbors.
 //
 // A source route ends at the first switch that has a live hop to its rack. So no detour depends on

@@ -14,7 +14,7 @@ Condition ConvertGrade(LinkGrade grade) {
   return grade > LinkGrade::kRemoved ? Condition::kDrained : Condition::kFailed;
 }
 
-// On a large fabric, only a few neighbors of a dead switch report their links to it, and it
+// Only a few neighbors of a dead switch may report their links to it, and it
 // confirms none of their reports; see OutageFilter.
 void FailLinksIntoSilentSwitches(const Topology& topology, FabricView& view) {
   for (size_t id = 0; id < view.size(); ++id) {

@@ -141,9 +141,8 @@ TEST(LateFailoverTest, DetourIsLeftInTimeAfterOutagesAtTwoSwitchesAmongDelaySpik
   EXPECT_EQ(CountLatePacketsAfterOutagesAmongSpikes(2), 0);
 }
 
-TEST(KnownIssueTest, DetourIsLeftInTimeAfterThreeOutagesAmongDelaySpikes) {
-  const uint64_t late_count = CountLatePacketsAfterOutagesAmongSpikes(3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+TEST(LateFailoverTest, DetourIsLeftInTimeAfterThreeOutagesAmongDelaySpikes) {
+  EXPECT_EQ(CountLatePacketsAfterOutagesAmongSpikes(3), 0);
 }
 
 struct MapLagOptions {

@@ -75,7 +75,8 @@ TEST_F(OutageFilterTest, ShortPauseOfATorBesideADeadPlaneFloodsNoOtherUplink) {
   RunPeriods(2 * kHoldPeriods);
   CountNewEntries();
   fabric_.Inject("pause", "tor-1-3");
-  RunPeriods(20);
+  // The rack lacks a live hop for 6 periods, and a change from each switch would take 9.
+  RunPeriods(kDeadIntervalPeriods + 6);
   fabric_.Inject("resume", "tor-1-3");
   RunPeriods(kHoldPeriods);
   EXPECT_LE(CountNewEntries(), kRackCount / 4);
