@@ -29,7 +29,9 @@ PORTS_PER_POD = 2 * LINKS_PER_POD + 16 * TORS_PER_POD
 PERIOD_BYTES = 30_000
 HOLD_PERIODS = 32
 SAMPLE_PERIODS = 4
-IDLE_SAMPLE_COUNT = 5
+# The floods of a start look like overload, whose effects last for 64 periods.
+WARMUP_SAMPLE_COUNT = 18
+IDLE_SAMPLE_COUNT = 4
 FAILURE_SAMPLE_COUNT = 18
 # A fabric has settled once its CPU use stays below this multiple of the idle use.
 SETTLED_FACTOR = 1.25
@@ -113,7 +115,7 @@ def measure_fabric(fabric: Fabric, failures: list[str]) -> dict[str, float]:
     fabric.pids = {switch["name"]: switch["pid"] for switch in status["switches"]}
     fabric.period_s = status["probe_period_s"]
     results |= {"Start, CPU s": fabric.read_cpu_s(), "Probe period, s": fabric.period_s}
-    fabric.sample_cpu(IDLE_SAMPLE_COUNT)
+    fabric.sample_cpu(WARMUP_SAMPLE_COUNT)
     idle_s = statistics.median(fabric.sample_cpu(IDLE_SAMPLE_COUNT))
     results |= {"Idle CPU s per period": idle_s,
                 "Idle CPU us per period and switch": 1e6 * idle_s / len(fabric.pids),
