@@ -20,6 +20,7 @@ RESTORE = "core/transport/ingress_restore.cc"
 ROUTES = "core/routing/route_advertisement.cc"
 EXCHANGE = "core/routing/probe_exchange.cc"
 FLOODER = "core/routing/map_flooder.cc"
+OUTAGES = "core/routing/outage_filter.cc"
 MONITOR = "core/link/link_monitor.cc"
 SHARES = "core/balance/share_controller.cc"
 BALANCE_VERDICT = "lab/check/balance_verdict.cc"
@@ -153,6 +154,18 @@ MUTANTS: dict[str, list[Edit]] = {
     ],
     "outage_needs_the_report_of_both_ends": [
         Edit("core/routing/path_search.cc", "end.GetGrade()", "LinkGrade::kHealthy"),
+    ],
+    "few_neighbors_report_a_dead_switch": [
+        Edit(OUTAGES, "may_wait || IsNeighborDistrusted(port)", "may_wait && false"),
+    ],
+    "reported_outage_is_confirmed_at_once": [
+        Edit(OUTAGES, " || edge.far_grade >= LinkGrade::kDown", ""),
+    ],
+    "withheld_outage_outlasts_a_short_pause": [
+        Edit(OUTAGES, "covered_ports_ & outage_ports", "PortSet()"),
+    ],
+    "withheld_outage_becomes_evidence": [
+        Edit(OUTAGES, "lack_periods_ + 1", "0"),
     ],
     "loss_defers_the_last_resort": [
         Edit(MONITOR, "kMaxLossyOutagePeriods = 100", "kMaxLossyOutagePeriods = 0"),

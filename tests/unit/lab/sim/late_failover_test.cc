@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "core/routing/route_table.h"
+#include "core/switch/switch_core.h"
 #include "lab/sim/steady_fabric.h"
 
 namespace suvi {
@@ -143,6 +144,26 @@ TEST(LateFailoverTest, DetourIsLeftInTimeAfterOutagesAtTwoSwitchesAmongDelaySpik
 
 TEST(LateFailoverTest, DetourIsLeftInTimeAfterThreeOutagesAmongDelaySpikes) {
   EXPECT_EQ(CountLatePacketsAfterOutagesAmongSpikes(3), 0);
+}
+
+// The source route has no planned switch left at d, which takes its records for late ones.
+TEST(KnownIssueTest, DetourIsLeftInTimeAfterThreeOutagesAtItsLastSwitchAmongDelaySpikes) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: d}, {name: x}, {name: y}, {name: z}]
+links: ["a:b", "a:d", "a:z", "d:b", "d:x", "d:y", "x:b", "y:b", "z:b", "x:z", "y:z",
+        "x:y", "a:x", "a:y"])"),
+                      std::vector<SteadyFlow>(16, {0, 1, 0.05}));
+  fabric.Inject("cut", "a:b");
+  fabric.RunFor(50ms);
+  for (const char* delay : {"2ms", "100us"}) {
+    for (const char* link : {"d:b", "d:x", "d:y"}) fabric.Inject("set-delay", link, delay);
+    fabric.RunFor(8 * kProbePeriod);
+  }
+  for (const char* link : {"d:b", "d:x", "d:y"}) fabric.Inject("set-rate", link, "5Mbit");
+  for (const char* link : {"d:b", "d:x", "d:y"}) fabric.Inject("cut", link);
+  fabric.RunFor(10 * kProbePeriod);
+  const PortSet hops = fabric.GetSwitch("a").core().routes().GetForwardingHops(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hops.contains(/*port=*/1)), "hops");
 }
 
 struct MapLagOptions {
