@@ -96,9 +96,9 @@ def test_dead_switch_that_few_neighbors_report_is_no_path(make_fabric: MakeFabri
     remote.address, remote.base_port = LOOPBACK_ADDRESSES[1], local.base_port
     tors = [f"tor-{rack}" for rack in range(6)]
     switches = dict.fromkeys(tors, 1) | {"agg-0": 0, "agg-1": 0}
-    # On links this slow, a change from each switch exceeds the map's budget.
+    # On links this slow, an outage stays withheld for longer than a drain takes.
     graph: dict[str, Any] = {
-        "switches": switches, "defaults": {"link_rate": "500kbit"},
+        "switches": switches, "defaults": {"link_rate": "130kbit"},
         "links": [f"{tor}:agg-{plane}" for tor in tors for plane in range(2)],
         "machines": dict.fromkeys(switches, remote.address) | {"agg-1": local.address}}
     start_graph(remote, "--machine", remote.address, "--no-wait", **graph)
