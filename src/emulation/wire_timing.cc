@@ -16,6 +16,18 @@ size_t GetPriority(RoutedRecord record) {
   return 2 * record.scheduling_class() + (record.is_sparse() ? 0 : 1);
 }
 
+// Returns when a packet finishes that passes those of the lower priorities, which `times` has after
+// its own. They resume behind it, so the next packets of its priority pass them too.
+TimePoint PassLowerPriorities(std::span<TimePoint> times, TimePoint ready_time,
+                              ExactDuration duration) {
+  const Duration transfer_time = std::chrono::ceil<Duration>(duration);
+  const TimePoint start_time = std::max(ready_time, times.front());
+  for (TimePoint& time : times) {
+    if (time > start_time) time += transfer_time;
+  }
+  return start_time + transfer_time;
+}
+
 }  // namespace
 
 WireTiming::WireTiming(const SwitchConfig& config, SharedState state)
@@ -87,8 +99,7 @@ void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
     finish_time = ready_time + std::chrono::ceil<Duration>(duration);
   } else {
     if (passes_records && !config_.is_driver_ideal) {
-      finish_time = std::min(
-          finish_time, std::max(ready_time, times.front()) + std::chrono::ceil<Duration>(duration));
+      finish_time = std::min(finish_time, PassLowerPriorities(times, ready_time, duration));
     }
     for (TimePoint& time : times) time = std::max(time, finish_time);
   }
@@ -134,12 +145,10 @@ TimePoint WireTiming::ScheduleHostInput(HostPortIndex port, size_t frame_size, T
   host.input_clock.AdvanceTo(read_time);
   TimePoint finish_time = host.input_clock.Append(duration);
   // As in ScheduleRecord: a real link would not have begun the lower classes' frames yet.
-  const std::span times = host.input_finish_times;
-  if (times.back() > times[traffic_class] && !config_.is_driver_ideal) {
-    finish_time = std::min(finish_time, std::max(read_time, times[traffic_class]) +
-                                            std::chrono::ceil<Duration>(duration));
-  }
-  for (TimePoint& time : times.subspan(traffic_class)) time = std::max(time, finish_time);
+  const std::span times = std::span(host.input_finish_times).subspan(traffic_class);
+  if (times.back() > times.front() && !config_.is_driver_ideal)
+    finish_time = std::min(finish_time, PassLowerPriorities(times, read_time, duration));
+  for (TimePoint& time : times) time = std::max(time, finish_time);
   return finish_time;
 }
 

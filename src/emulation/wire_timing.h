@@ -21,7 +21,7 @@ namespace suvi {
 //
 // A Shaper bounds how far a link's sends may lead its schedule. The rest waits in the link's queue.
 // A real link would not have begun those records yet, so one of a higher priority passes them. They
-// keep their stamps, and the records after them pay for its time.
+// keep their stamps, and the later records of their priorities pay for its time.
 //
 // A record can take longer on a very slow link than that link stays slow. So the receiver holds a
 // record whose ready time is far ahead, and shortens the wait if the rate rises.

@@ -65,7 +65,21 @@ TEST_F(WireTimingTest, HigherClassPassesStampedRecordsAndLaterOnesPayForIt) {
   EXPECT_EQ(ScheduleRecord(now_, kBulkClass), 104 * transfer_time);
 }
 
-// A flow waits for its records, even after the link has got its rate back.
+TEST_F(WireTimingTest, HigherClassThatOutlastsWhatItPassedPaysNothingForIt) {
+  const Duration transfer_time(kRecordSize * 8);
+  const Duration frame_time = config_.host_ports[0].rate.GetTransferTime(1250);
+  BeginBatch(1e9, period_);
+  for (int count = 1; count <= 5; ++count) {
+    ScheduleRecord(now_, kBulkClass);
+    timing_.ScheduleHostInput(0, 1250, now_, kBulkClass);
+  }
+  for (int count = 1; count <= 20; ++count) {
+    EXPECT_EQ(ScheduleRecord(now_, kTrainingClass), count * transfer_time);
+    EXPECT_EQ(timing_.ScheduleHostInput(0, 1250, now_, kTrainingClass) - now_, count * frame_time);
+  }
+  EXPECT_EQ(ScheduleRecord(now_, kBulkClass), 26 * transfer_time);
+}
+
 TEST_F(WireTimingTest, HigherClassPassesFramesThatWereReadAheadAndLaterOnesPayForIt) {
   constexpr size_t kFrameSize = 1250;
   const Duration frame_time = config_.host_ports[0].rate.GetTransferTime(kFrameSize);
@@ -78,6 +92,7 @@ TEST_F(WireTimingTest, HigherClassPassesFramesThatWereReadAheadAndLaterOnesPayFo
   EXPECT_EQ(read_frame(kBulkClass), 8);
 }
 
+// A flow waits for its records, even after the link has got its rate back.
 TEST_F(WireTimingTest, HeldRecordIsReleasedSoonAfterTheRateRises) {
   BeginBatch(1e3, period_);
   const TimePoint ready_time = now_ + 1000 * period_;
