@@ -8,6 +8,8 @@ namespace {
 
 // About 12 hours. It keeps a neighbor's value from overflowing a Duration.
 constexpr uint64_t kMaxEchoDelayTicks = uint64_t{1} << 40;
+// This much output to hosts pays for a batch beyond the budget. A stock Linux socket holds more.
+constexpr size_t kHostOutputPerBatch = 128 << 10;
 
 }  // namespace
 
@@ -24,6 +26,7 @@ EmulatedWires::EmulatedWires(const SwitchConfig& config, SharedState state, Swit
 
 void EmulatedWires::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits& limits) {
   now_ = now;
+  host_output_size_ = 0;
   if (elapsed > kColdCacheGap && !config_.ports.empty()) {
     const size_t count = config_.ports.size();
     PrefetchElements(std::span(&state_.GetWireControl(0), count));
@@ -160,6 +163,10 @@ size_t EmulatedWires::WriteFrames(HostPortIndex port, std::span<const iovec> fra
   }
   timing_.RecordHostOutput(port, byte_count);
   scheduler_.RecordTransfer(byte_count);
+  host_output_size_ += byte_count;
+  // A socket that holds less than an interval's frames would otherwise limit its link's rate.
+  if (written_count > 0 && written_count < frames.size() && host_output_size_ >= kHostOutputPerBatch)
+    scheduler_.batches().AllowNextBatch();
   return written_count;
 }
 

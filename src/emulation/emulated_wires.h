@@ -52,6 +52,8 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
   SwitchScheduler& scheduler_;
   Random random_;
   TimePoint now_;
+  // To all hosts, in this batch.
+  size_t host_output_size_ = 0;
   WireTiming timing_;
   WireRecorder recorder_;
   WaitRecorder waits_;
