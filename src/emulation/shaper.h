@@ -9,8 +9,8 @@ namespace suvi {
 // A token bucket for one direction of a link that is served in batches.
 //
 // It holds two batch intervals of bytes. A link also gets back what a late batch kept it from
-// sending, since a real wire does not wait for the scheduler; after a pause of more than the dead
-// interval it gets back one probe period.
+// sending, up to the dead interval, since a real wire does not wait for the scheduler. After a
+// longer pause the WireSchedule dates those bytes ahead, so the link keeps its rate.
 class Shaper {
  public:
   [[nodiscard]] double budget() const { return budget_; }
@@ -18,8 +18,7 @@ class Shaper {
   // A link that sends only once in `spacing` has that as its batch interval.
   void Refill(Rate rate, Duration elapsed, const SwitchLimits& limits, Duration spacing = {}) {
     const Duration batch_interval = std::max({limits.batch_interval, spacing, kMinBatchInterval});
-    const bool is_pause = elapsed > limits.dead_interval;
-    const Duration longest = std::max(is_pause ? limits.probe_period : elapsed, batch_interval);
+    const Duration longest = std::max(limits.dead_interval, batch_interval);
     // An idle switch sleeps for up to a probe period without being late.
     const bool can_be_late =
         idle_time_ < batch_interval || elapsed > limits.probe_period + batch_interval;

@@ -82,6 +82,7 @@ class SwitchCore : private LinkListener, private QueryLinks {
   void PrefetchBatchState();
   void ReadHeartbeats();
   // Tells the HeartbeatAgent when to run, unless a later period's batch comes first.
+  [[nodiscard]] bool AreEchoesAtRisk() const;
   void ScheduleHeartbeats();
   // Heartbeats keep up the links of a neighbor that gets no core, which must not block other paths.
   void AvoidStalledNeighbors();
@@ -129,6 +130,8 @@ class SwitchCore : private LinkListener, private QueryLinks {
 
   // The longest recent time between two batches, which decays.
   Duration longest_gap_{};
+  // Of this batch.
+  Duration lateness_{};
 
   // As FinishBatch last returned it.
   TimePoint deadline_;
