@@ -165,7 +165,8 @@ size_t EmulatedWires::WriteFrames(HostPortIndex port, std::span<const iovec> fra
   scheduler_.RecordTransfer(byte_count);
   host_output_size_ += byte_count;
   // A socket that holds less than an interval's frames would otherwise limit its link's rate.
-  if (written_count > 0 && written_count < frames.size() && host_output_size_ >= kHostOutputPerBatch)
+  if (written_count > 0 && written_count < frames.size() &&
+      host_output_size_ >= kHostOutputPerBatch)
     scheduler_.batches().AllowNextBatch();
   return written_count;
 }

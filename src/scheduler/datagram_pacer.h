@@ -14,7 +14,8 @@ namespace suvi {
 // the underlay. A constant delay, however long, causes no batching.
 class DatagramPacer {
  public:
-  // `round_trip` is smoothed, and excludes the emulated delay. It is no sample unless positive.
+  // `round_trip` falls only slowly, and excludes the emulated delay. It is no sample unless
+  // positive.
   void RecordRoundTrip(Duration round_trip) {
     if (round_trip > Duration::zero()) min_round_trip_ = std::min(min_round_trip_, round_trip);
     spacing_ = round_trip > min_round_trip_ ? round_trip - min_round_trip_ : Duration::zero();

@@ -145,6 +145,9 @@ void SendRate::UpdateLimit(Duration queue_delay, bool is_rising, TimePoint now) 
     // The link may have had little to send, and the received rate lags behind the limit.
     const double growth = (factor - 1) / 2 + std::max(short_delay_count_ - 2, 0) * kGrowthStep;
     rate = std::max(rate, limit_->bytes_per_second() * (1 + growth));
+  } else if (queue_delay < period()) {
+    // Such a delay would begin no limit, and must not cut one to what the link happened to send.
+    rate = std::max(rate, factor * limit_->bytes_per_second());
   }
   SetLimit(Rate::FromBitsPerSecond(8 * std::max(rate, kMinBytesPerPeriod / ToSeconds(period()))));
 }
