@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "core/runtime/switch_limits.h"
 
@@ -9,8 +10,9 @@ namespace suvi {
 // A token bucket for one direction of a link that is served in batches.
 //
 // It holds two batch intervals of bytes. A link also gets back what a late batch kept it from
-// sending, up to the dead interval, since a real wire does not wait for the scheduler. After a
-// longer pause the WireSchedule dates those bytes ahead, so the link keeps its rate.
+// sending, since a real wire does not wait for the scheduler; after a pause of more than the dead
+// interval it gets back one probe period. A switch that runs only one batch between pauses gets the
+// dead interval, which the WireSchedule dates ahead.
 class Shaper {
  public:
   [[nodiscard]] double budget() const { return budget_; }
@@ -18,7 +20,10 @@ class Shaper {
   // A link that sends only once in `spacing` has that as its batch interval.
   void Refill(Rate rate, Duration elapsed, const SwitchLimits& limits, Duration spacing = {}) {
     const Duration batch_interval = std::max({limits.batch_interval, spacing, kMinBatchInterval});
-    const Duration longest = std::max(limits.dead_interval, batch_interval);
+    const bool is_pause = elapsed > limits.dead_interval;
+    const bool was_pause = std::exchange(is_after_pause_, is_pause);
+    const Duration pause_depth = was_pause ? limits.dead_interval : limits.probe_period;
+    const Duration longest = std::max(is_pause ? pause_depth : elapsed, batch_interval);
     // An idle switch sleeps for up to a probe period without being late.
     const bool can_be_late =
         idle_time_ < batch_interval || elapsed > limits.probe_period + batch_interval;
@@ -50,6 +55,7 @@ class Shaper {
   double budget_ = 0;
   // From the last use to the previous batch, up to one batch interval.
   Duration idle_time_ = std::chrono::hours(1);
+  bool is_after_pause_ = false;
 };
 
 }  // namespace suvi
