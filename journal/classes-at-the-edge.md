@@ -77,8 +77,25 @@ Later changes to the balancer made the job alone faster, and so the ratio worse.
 | Real, 32 cores, twice as large, before passing the read-ahead | 702 ms | 1.10 to 1.18 | 1.27 to 1.30 | 0.87 to 1.36 | 0.84 to 0.87 |
 | Real, with that | 725 ms | 1.10 to 1.14 | 1.19 to 1.26 | 0.69 to 1.13 | 0.85 to 0.88 |
 
-The target for the median step is 1.10, and is missed. In the network model a step loses 33 ms, and 37 ms with three times the bytes, so the loss is a latency of each dependent exchange and no share of the rate. The likely cause is the bulk packet that each link
-is already sending: on average 60 µs at each of six links, and again for the notice. That was not measured by itself, nor was the larger loss of real processes.
+In the network model a step loses 33 ms, and 37 ms with three times the bytes, so the loss is a latency of each dependent exchange: the bulk packet that each link is already sending. It adds 60 to 190 µs to a flow's last packet, and 40 to 300 µs to its notice.
+
+### Who pays for passing
+
+The machine model lost more, 0.35 ms in each exchange even within a rack. A trace of one host link showed the stamps of a training flow jump by 0.5 ms in its middle. Its frames passed the bulk frames that were read ahead only until their own finish time
+had overtaken those. They then fell back to the link's one schedule, so the "later frames" that paid were the flow's own, and passing helped only flows shorter than the read-ahead. The frames that are passed now resume behind the one that passes them.
+
+| Simulated, machine model, seed 1; the job alone takes 374 ms | Step, ms |
+|---|---|
+| Before | 430 |
+| Guess: the host paces each class by itself; the ToR reads a higher class further ahead; both | 419; 422; 425 |
+| Guess: the ToR learns when a higher class's first frame was written | 419; and 346 alone |
+| Guess: the bulk class has 1% instead of 2% | 428 |
+| Guess: no frame waits for the destination's link (a bound, not a design) | 414; and 358 alone |
+| **Passed frames resume later, on host links** | 396 |
+| **... and between switches** | 396, with 0.2 ms less for flows between racks |
+| ... and the host paces each class by itself (not kept: it changes only the traffic hosts) | 390 |
+
+On three other seeds the median step is 1.043 to 1.054 times that of the job alone, and the worst 1.057 to 1.070.
 
 ## Cost
 

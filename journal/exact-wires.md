@@ -92,3 +92,6 @@ The simulated 20 ms step had met its target of 1.20 only through the error.
 `LowerBoundTest` draws 300 fabrics from 1 Mbit/s to 800 Gbit/s, and compares every flow and job with its bound. A bound is too loose to show a wait that was overlapped, so `ReleaseTimeTest` checks resequencing directly.
 
 Changing the wire format redrew every seeded test, and three failed. All three had passed by chance: on 0.4.0, one fails for 6 of 24 seeds and another for 2 of 24, and the third asserted at one instant what it elsewhere allows to be false 2% of the time.
+
+**A switch that runs one batch between pauses** could send only one period's bytes on each link in it. That was the capacity at which `SlowTierTest` ran, and 14 of 24 other seeds missed its bound. It now sends a dead interval's bytes, dated ahead, which leaves 5.
+In those a record waits one gap for the slow switch's echo, and another in that switch. Giving the same budget after any pause was tried first; a switch that resumes then sends a burst, which `ResumedSwitchReportsTheStallAndSendsNoBurst` forbids.

@@ -78,6 +78,16 @@ Linux 6.1 was not run. The code needs no later interface, and the run with neith
 
 Under overload most heartbeats are not needed: 90% of the recorded stalls were under 4.6 P. A later start would save them, at the same price as the timer's.
 
+## Late without missing a probe
+Of 48 simulated fabrics that got three times their cores' capacity at once, 7 took one to three healthy links down. A trace of each such link's probes showed that neither end had missed one, so no heartbeat ran:
+
+| Cause | Heartbeats now also start | Seeds with a link down |
+|---|---|---|
+| The receiver's socket overflowed, and dropped probes with the data for 4.6 P | After an overflow | 1 of 48 other seeds |
+| Both ends ran every 1.5 P, with long batches. An echo then took 4.2 P, and a repeated one counts as 1 P older | When a batch is P/4 late, and a link that is up has had no echo for 2.5 P | That seed passes too |
+
+Starting them at any lateness was not tried, since the threads take a tenth of a saturated machine. Starting them for any old echo would make a lossy link look up.
+
 ## Limits
 - **A loss near 100%.** A cut must show within `hold_timeout`, and n datagrams are all lost with probability p^n, which is also all that a cut shows. The 1,536 copies of the last three quarters fail once in 5 million silences at 99%, and once in five at 99.9%. The same certainty at 99.9% needs 15,400 for each dead neighbor, and at 99.99% 154,000: 5.5 MB on each of its links. Every rate only moves the limit. Such a link delivers under one datagram in 100, so its packets would wait for minutes anyway.
 - **A lost carrier without `CAP_NET_ADMIN`.** Another program's packet during the outage leaves an unresolved ARP entry. Linux then queues all datagrams to that next hop, and repeats its request after a second. An unprivileged process can neither change the entry nor send ARP itself, and the neighbor hears exactly what a long outage would give it.

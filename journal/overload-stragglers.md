@@ -34,6 +34,11 @@ On 32 real cores the long tail fell from 1.0, 0.3 and 1.2 s to 0.3, 0.4 and 0.4;
 
 **Cost:** of 64 seeds of the campaign's `overload` variant, 9 fail instead of 7. The two new ones take one or two healthy links down, with about the same goodput; one has the same resent share as before.
 
+## Idle cores at the end of an overload
+
+Two of 48 `overload` seeds reached only 74 and 78% of the best goodput, with as much of the CPU time. The guess was that the limits were too tight, but they never applied. Each host received at the same rate, whether two flows went to it or seven:
+its socket held 147 frames, and its ToR wrote once in each interval, in which the link carries 350. The busiest hosts then finished last, on idle cores. A batch that fills a socket after 128 KB of output now exempts the next one from the budget, and both seeds pass.
+
 ## Wrong guess
 
 That the windows and timers which followed the probe period made the tail. It stayed when they had been replaced.

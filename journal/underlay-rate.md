@@ -69,6 +69,22 @@ target brought link failures and needless retransmissions. Under 0.5 the probes'
 **That probes should wait whenever the link is in debt.** An idle link's limit is near its probes' rate, so it deferred them, and was taken for degraded. A floor of 1/128 of the link rate made that worse:
 54 to 122 failures in 8 s. Probes now wait only beside waiting data. Acknowledgments use up the limit but never wait for it, which took the failures from 24 to 10 and the share from 80 to 83%.
 
+## Two controllers at the start of a shortage
+
+One seed in six of `BatchesGrowUntilTheDatagramsFit` ended late, so any change of the core could tip it. A trace of each link's delay and limit showed why. The datagram pacer followed the *smoothed* round trip, so the queue
+reached 6 P before it acted, and the send rate then cut every link to a third of its load. Later, a delay just above the target cut a limit of 69 Mbit/s to the 13 that its link had happened to send.
+
+| Simulated, 48 seeds; the share with 20 | The three latest ends, ms (limit 210) | Data's share of a saturated network: mean, least |
+|---|---|---|
+| Before | 224, 229, 233 | 86.7, 81.7% |
+| The pacer takes the latest round trip if that is longer | 210, 211, 215 | 86.1, 82.0% |
+| Alone: a delay under P lowers a limit only by its own factor | 222, 223, 238 | 84.8, 77.3% |
+| Both | 210, 211, 212 | 85.4, 73.1% |
+| The second only for a link that uses under 70% of its limit | 208, 208, 209 | 86.5, 80.7% |
+| On 96 and 32 other seeds: before | 238, 239, 242 | 86.7, 78.0% |
+| The last variant | 210, 210, 216 | 86.6, 74.8% |
+| **... and full datagrams from a delay of P/2** | 208, 209, 210 | 86.6, 79.5% |
+
 ## Not covered
 
 A policer that drops without delay gives no signal, and is treated as a lossy link. With a queue of 5 ms, 85 to 86% of the limit carries hosts' packets, with or without the send rate, and half of them are sent twice.

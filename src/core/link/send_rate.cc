@@ -13,6 +13,8 @@ constexpr int kControlPeriods = 8;
 // Of the received rate, and of the previous limit.
 constexpr double kMinRateFactor = 0.25;
 constexpr double kSmallRateStep = 0.6;
+// A link that has sent a smaller part of its limit had too little to send.
+constexpr double kMinUsedFraction = 0.7;
 // The received rate is a mean of about four periods.
 constexpr double kRateDecay = 0.75;
 // Each drain leaves the underlay idle for about half a period.
@@ -62,8 +64,8 @@ void SendRate::HandleProbe(const Probe& probe, Duration round_trip, size_t datag
   const Duration lasting_delay = std::min(delay, std::exchange(previous_delay_, delay));
   short_delay_count_ = 2 * delay < GetTargetDelay() ? short_delay_count_ + 1 : 0;
   if (!limit_) {
-    needs_full_datagrams_ = lasting_delay > period();
-    if (!needs_full_datagrams_ || !is_rising) return;
+    needs_full_datagrams_ = lasting_delay > period() / 2;
+    if (lasting_delay <= period() || !is_rising) return;
   }
   if (UpdateDrain(lasting_delay, round_trip, now)) UpdateLimit(delay, is_rising, now);
 }
@@ -145,7 +147,7 @@ void SendRate::UpdateLimit(Duration queue_delay, bool is_rising, TimePoint now) 
     // The link may have had little to send, and the received rate lags behind the limit.
     const double growth = (factor - 1) / 2 + std::max(short_delay_count_ - 2, 0) * kGrowthStep;
     rate = std::max(rate, limit_->bytes_per_second() * (1 + growth));
-  } else if (queue_delay < period()) {
+  } else if (queue_delay < period() && rate < kMinUsedFraction * limit_->bytes_per_second()) {
     // Such a delay would begin no limit, and must not cut one to what the link happened to send.
     rate = std::max(rate, factor * limit_->bytes_per_second());
   }

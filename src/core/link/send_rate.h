@@ -13,9 +13,9 @@ namespace suvi {
 //
 // Each probe from the neighbor gives the bytes that it has received, and the one-way delay of the
 // probe that it echoes. An underlay may be short of datagrams rather than bytes, so once that delay
-// exceeds its minimum by over a probe period, the link first sends only full datagrams. If the
-// delay still rises, the link gets a limit: the received rate, corrected so that the underlay's
-// queue tends to a target.
+// exceeds its minimum by over half a probe period, the link first sends only full datagrams. If
+// the delay still rises beyond a period, the link gets a limit: the received rate, corrected so
+// that the underlay's queue tends to a target.
 //
 // A standing queue cannot be told from a longer path. So the limit drains the queue at intervals,
 // and a delay that does not fall then becomes the new minimum. Links that share a queue see it

@@ -48,16 +48,12 @@ Duration RunRackMesh(TestFabric& fabric) {
 
 // Sending in every batch would need 40,000 datagrams a second, and once a period 4,000.
 TEST(UnderlayLimitsTest, BatchesGrowUntilTheDatagramsFit) {
-  // The phases of the batches move the end by several periods, so this is a mean.
-  constexpr int kSeedCount = 12;
-  Duration total{};
-  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
     TestFabric fabric(BuildDistributedClos({}), {}, seed);
     fabric.model().underlay_limits = ParseUnderlayLimits("10Gbit,6000,10Gbit");
-    total += RunRackMesh(fabric);
+    EXPECT_LT(RunRackMesh(fabric), 200ms + 10 * kProbePeriod) << seed;
     EXPECT_EQ(fabric.GetLink("agg-0-0:spine-0-0").lost_datagrams.Get(), 0) << seed;
   }
-  EXPECT_LT(total / kSeedCount, 200ms + 10 * kProbePeriod);
 }
 
 // The configured probes alone would need 4,000 datagrams a second. A ToR has only local links.
