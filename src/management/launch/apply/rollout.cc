@@ -32,8 +32,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A neighbor trusts a link again, and the copies that a handover lost are resent, within this time.
-constexpr int kRecoveryPeriods = 3;
+// A new process has stopped hashing, and the copies that its handover lost are resent, within this
+// time. An earlier handover could lose the same packets again; see journal/live-reconfiguration.md.
+constexpr int kRecoveryPeriods = 10;
 // The previous owner of a prefix has this long to answer the last packets that were sent to it.
 constexpr int kReplyPeriods = 10;
 // Above the smallest input file of a host port, and above the custody file of an idle ToR.
