@@ -60,3 +60,6 @@ one, so the evidence stores a sum of hashes of the parsed rows. Older results la
 
 Sample files were rewritten in 227 ways that editors and spreadsheets produce. None was misread, but one rejection was luck: a `Total` row
 failed only because the sum of the host numbers exceeded the small topology. It is now refused by its label and its sum.
+
+## libyaml was not adopted
+Its parser would refuse a huge nested collection without queuing its tokens. But version 0.2.5, tried through PyYAML, rejects text that people write: `[::/0]`, `{b:, c: d}`, a tab after a list's dash, a line with only a tab, and control characters.

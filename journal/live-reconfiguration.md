@@ -59,4 +59,16 @@ Taking a prefix from an attached host misses 1 s: it may answer its last packets
 
 ## Waves of handovers
 
-A new key or setting needs a new process in each switch, and most of a handover is the watch of 3 P and a round trip that follows it. `PlanHandoverWaves` groups independent switches. Their processes still start one after another, which keeps the transaction in one thread, and are then watched together. A new `hold_timeout` on `reference` takes 29.6 s, or 36 ms for each switch (one run); the watches alone would take about 250 s in sequence.
+A new key or setting needs a new process in each switch, and most of a handover is the watch that follows it. `PlanHandoverWaves` groups independent switches. Their processes still start one after another, which keeps the transaction in one thread, and are then watched together. A new `hold_timeout` on `reference` takes 29.6 s, or 36 ms for each switch (one run, with a watch of 3 P and a round trip); the watches alone would take about 250 s in sequence.
+
+## Gaps during a key rotation
+
+At 70% load, with two uplinks for each rack and P = 20 ms, a rotation's longest delivery gap missed the target of 10 P. I suspected the waves, but af4bbbe3 has the same gaps. `events --all` showed handovers 4.5 P apart within one gap, while the earlier processes still hashed. Each figure is one rotation, on a shared machine:
+
+| Watch after a handover | Longest gap, P | Duration |
+|---|---|---|
+| 3 P, af4bbbe3 | 18.1, 14.8, 18.8, 19.2 | |
+| 3 P, with waves | 12.0, 12.8, 16.4, 19.1; `bench/operate_machines.py`: 8.3, 11.8, 19.3 | 5.7 s |
+| 10 P (chosen) | 12.8, 7.2, 7.6, 11.2, 6.6, 9.4; the benchmark: 12.2, 12.8, 6.7 | 14.5 s |
+
+The target is still missed in about half of the rotations, and nothing is lost. `restart` drains a transit switch before its handover, and `apply` does not; that is the next thing to try. It needs leases that end separately, since `EndDrains` would also end those of removed links.
