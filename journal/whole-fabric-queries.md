@@ -40,7 +40,7 @@ A dead machine is recognized by evidence and not by a timeout: its neighbors' an
 | `trace` | 0.09, 0.06, 0.06 | |
 | `ping`, 261,632 pairs | 0.98, 0.89, 0.97 | |
 
-The same with `large` on 256 loopback machines and P = 500 ms gave no figure: it kept the 32 cores busy, and was not reported healthy within the 100 s that it had. The cause was not examined.
+The same with `large` on 256 loopback machines and P = 500 ms gave no figure: it kept the 32 cores busy, and was not reported healthy within the 100 s that it had. The cause was not examined. `reference` on 256 loopback machines works, on four shared cores with P = 500 ms: `health` takes 0.92, 0.50 and 0.44 s, and with a machine dead 6.61, 1.72 and 1.78 s. The first of those began before its links were down, so it waited for timeouts, which follow P.
 
 Simulated, with only the relays and their queues, and one machine dead (`QueryScaleTest`):
 
