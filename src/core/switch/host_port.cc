@@ -262,8 +262,9 @@ void HostPort::HandleIpv4Packet(IpPacket packet, Bytes source_mac) {
     return Refuse(RefusalReason::kInvalidSource);
   }
   if (destination == gateway_.address()) return HandleGatewayPacket(packet, source_mac);
-  if (const std::optional<uint64_t> token = Gateway::ParsePingReply(packet)) {
-    return HandleEchoReply(destination, TimePoint(Duration(*token)));
+  if (packet.protocol() == IPPROTO_ICMP) {
+    const std::optional<uint64_t> token = Gateway::ParsePingReply(packet);
+    if (token) return HandleEchoReply(destination, TimePoint(Duration(*token)));
   }
   ForwardPacket(packet, source_mac);
 }

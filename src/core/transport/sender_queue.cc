@@ -99,7 +99,10 @@ void SenderQueue::DestroyLongQueue() {
 }
 
 HostIndex FindSender(const AddressPlan& addresses, Bytes ip_packet) {
-  const std::optional<HostLocation> host = addresses.FindOwner(GetSourceAddress(ip_packet.data()));
+  const IpAddress source = GetSourceAddress(ip_packet.data());
+  // Unlike FindOwner, this order tests a rack's address only once.
+  std::optional<HostLocation> host = addresses.FindHost(source);
+  if (!host) host = addresses.FindOwner(source);
   return host ? addresses.GetHostIndex(*host) : addresses.host_count();
 }
 

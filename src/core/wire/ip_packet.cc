@@ -15,6 +15,18 @@ uint16_t FoldSum(uint32_t sum) {
   return ~(sum + (sum >> 16));
 }
 
+// `header` has a multiple of four bytes. This takes half the instructions of ComputeChecksum.
+bool HasValidChecksum(Bytes header) {
+  uint64_t sum = 0;
+  for (size_t offset = 0; offset < header.size(); offset += sizeof(uint32_t)) {
+    uint32_t word;
+    std::memcpy(&word, &header[offset], sizeof word);
+    sum += word;
+  }
+  // The version makes the sum nonzero.
+  return sum % UINT16_MAX == 0;
+}
+
 // Updates the checksum incrementally (RFC 1624, equation 3).
 void ReplaceWord(uint8_t* header, size_t offset, uint16_t value) {
   const uint16_t old_sum = ~LoadInteger<uint16_t>(header + kChecksumOffset);
@@ -69,7 +81,7 @@ std::optional<IpPacket> IpPacket::Parse(Bytes bytes) {
   const size_t header_size = (bytes[0] & 0x0fU) * size_t{4};
   const size_t size = LoadInteger<uint16_t>(&bytes[2]);
   if (header_size < kMinIpv4HeaderSize || size < header_size || size > bytes.size() ||
-      ComputeChecksum(bytes.first(header_size)) != 0) {
+      !HasValidChecksum(bytes.first(header_size))) {
     return std::nullopt;
   }
   IpPacket packet(bytes.data(), size, header_size, bytes[9]);
