@@ -21,6 +21,7 @@ Container runtimes attach networks through CNI. The stock plugin `ptp` worked in
 `tests/system/test_cni.py` follows the text of version 1.0.0. It kills `ADD` and `DEL` at each `rename`, `wait4`, `connect`, `umount2` and `unlink` that applies, and runs 10 concurrent calls on 8 ports.
 
 `cnitool` 1.0.1 adds, checks and deletes two interfaces, chained with `tuning`, which changes the MAC address. Podman 4.3.1 loads the network, gets the result of `ADD` and releases the port again.
-Its container did not start on the test machine, because crun refuses the hybrid cgroup layout, so no test has run a process under a real runtime.
+Its container did not start on the test machine, because crun refuses the hybrid cgroup layout.
+Under containerd 1.6.20 and runc 1.1.5 one does (`bench/real_hosts/containerd`): it pings another host over IPv4 and IPv6, and its port is free afterwards.
 
 `ADD` takes about 50 ms on a fabric of 8 hosts and 80 ms on one of 4,096. `DEL` takes 220 ms, nearly all [in the kernel](rails.md#why-down-is-slower).

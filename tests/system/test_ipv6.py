@@ -3,7 +3,6 @@
 import concurrent.futures
 import errno
 import ipaddress
-import json
 import random
 import socket
 import struct
@@ -215,7 +214,8 @@ def test_server_sends_by_source_address_and_by_rail(start_fabric):
     assert fabric.get_totals()["refused"]["invalid_source"] == 0
     namespace = get_namespace(fabric, 0)
     fabric.run("netns", "delete", 2)
-    assert len(json.loads(subprocess.check_output(["ip", "-6", "-j", "-n", namespace, "rule"]))) == 2
+    # Only the kernel's two rules are left.
+    assert len(subprocess.check_output(["ip", "-6", "-netns", namespace, "rule"]).splitlines()) == 2
     ping(fabric, 0, addresses[5])
 
 
@@ -268,6 +268,7 @@ def test_link_capture_shows_the_packets_of_a_run(start_fabric, tmp_path):
         size = struct.unpack_from("=I", rest, 8)[0]
         packet, rest = rest[16:16 + size], rest[16 + size:]
         assert struct.unpack_from("!HB", packet, 4) == (size - 40, socket.IPPROTO_TCP)
-        assert compute_checksum(packet[8:] + bytes(size % 2) + struct.pack("!HH", 6, size - 40)) == 0
+        pseudo_header_rest = struct.pack("!HH", socket.IPPROTO_TCP, size - 40)
+        assert compute_checksum(pseudo_header_rest + packet[8:] + bytes(size % 2)) == 0
         sizes.append(size)
     assert max(sizes) == 1500
