@@ -5,7 +5,7 @@ import time
 
 from . import checks
 from .checks import require, wait_until
-from .packets import IPV4_TYPE, build_packet, compute_checksum
+from .packets import IPV4_TYPE, IPV6_TYPE, build_packet, compute_checksum
 
 ARP_TYPE = b"\x08\x06"
 ARP_REQUEST_PREFIX = bytes.fromhex("0001080006040001")
@@ -90,9 +90,10 @@ def enqueue_bad_frames(host, peer):
         header + packet[:10] + bytes([packet[10] ^ 1]) + packet[11:], header + b"\x44" + packet[1:],
         host.mac_addresses + ARP_TYPE + ARP_REQUEST_PREFIX, bytes(65554)]
     unsupported_frames = [
-        host.mac_addresses + b"\x86\xdd" + bytes(60),
         host.mac_addresses + b"\x81\x00\x00\x01" + IPV4_TYPE + packet,
         header + build_packet(host.ip, host.gateway_ip, 17, bytes(32))]
+    (malformed_frames if host.ip6 else unsupported_frames).append(
+        host.mac_addresses + IPV6_TYPE + bytes(60))
     for frame in malformed_frames + unsupported_frames:
         host.enqueue_frame(frame)
     unassigned_ip = peer.ip.rsplit(".", 1)[0] + ".250"

@@ -16,7 +16,8 @@ from .fabric import start_fabric
 from .trial import TORS, configure_fabric, inject_random_faults
 
 CLONE_NEWNET = 0x40000000
-ETH_P_IP = 0x0800
+ETH_P_ALL, ETH_P_IP = 3, 0x0800
+SOL_PACKET, PACKET_IGNORE_OUTGOING = 263, 23
 SO_RCVBUFFORCE = 33
 # A prime length, so that no repeated or missing segment leaves the stream intact.
 PATTERN = random.Random(2).randbytes(65521)
@@ -146,7 +147,8 @@ def connect_packet_socket(host):
     packet_socket = create_socket(host, socket.AF_PACKET, socket.SOCK_RAW)
     packet_socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
     packet_socket.setblocking(False)
-    packet_socket.bind(("eth0", ETH_P_IP))
+    packet_socket.setsockopt(SOL_PACKET, PACKET_IGNORE_OUTGOING, 1)
+    packet_socket.bind(("eth0", ETH_P_ALL if host.ip6 else ETH_P_IP))
     host.connect_device(packet_socket)
 
 
