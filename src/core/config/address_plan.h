@@ -26,7 +26,8 @@ constexpr bool IsRoutable(IpAddress address) {
              : address.high != 0 && address.high >> 54 != 0xfe80 >> 6 && address.high >> 56 != 0xff;
 }
 
-struct HostLocation {
+// With this alignment, an optional one is returned in a register.
+struct alignas(uint32_t) HostLocation {
   auto operator<=>(const HostLocation&) const = default;
 
   RackId rack = 0;

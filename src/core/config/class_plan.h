@@ -60,7 +60,8 @@ struct ClassPlan {
     return dscp_classes[dscp];
   }
   [[nodiscard]] TrafficClass Classify(IpPacket packet) const {
-    return Classify(packet.dscp(), rules.empty() ? FlowKey() : GetFlowKey(packet));
+    return rules.empty() ? dscp_classes[packet.dscp()]
+                         : Classify(packet.dscp(), GetFlowKey(packet));
   }
   // A frame in which ParseIpFrame finds no packet, such as ARP, is in the control class.
   [[nodiscard]] TrafficClass ClassifyFrame(Bytes frame) const;

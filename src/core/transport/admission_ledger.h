@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "base/slot_memory.h"
 #include "core/transport/stored_packet.h"
 
 namespace suvi {
@@ -50,22 +49,7 @@ class AdmissionLedger {
       : context_(context),
         limits_(context.limits),
         ports_(context.config.host_ports.size()),
-        reserved_recovery_time_(limits_.max_recovery_time / 4 / std::ssize(ports_)),
-        accounts_(context.config.addresses.host_count() * kTrafficClassCount + 1,
-                  ports_.size() * sizeof(Account)) {}
-
-  // The accounts of the channel with this pool index, by host port.
-  [[nodiscard]] std::span<Account> GetAccounts(size_t channel_index) {
-    const auto get_accounts = [&](size_t index) {
-      return std::span(
-          reinterpret_cast<Account*>(accounts_.GetAddress(index * ports_.size() * sizeof(Account))),
-          ports_.size());
-    };
-    while (used_index_count_ <= channel_index) {
-      std::ranges::fill(get_accounts(used_index_count_++), Account{});
-    }
-    return get_accounts(channel_index);
-  }
+        reserved_recovery_time_(limits_.max_recovery_time / 4 / std::ssize(ports_)) {}
 
   [[nodiscard]] bool HasSentSeveralClasses(HostPortIndex index) const {
     return std::ranges::count_if(context_.counters.host_classes[index], [](const auto& counters) {
@@ -387,9 +371,6 @@ class AdmissionLedger {
   size_t min_packet_count_ = std::max(
       limits_.ingress_buffer_size / limits_.host_mtu / kMinBufferDivisor, kExtraPacketCount);
   TimePoint decay_time_ = context_.now;
-  // Only the first used_index_count_ slots are initialized.
-  SlotMemory accounts_;
-  size_t used_index_count_ = 0;
   SentQueue confirmed_;
 };
 

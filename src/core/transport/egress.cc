@@ -82,7 +82,7 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
   const std::optional<DataRecord> data = ParseDataRecord(record);
   if (!data) return false;
   const DataHeader& header = data->header;
-  if (header.host_port >= ports_.size()) {
+  if (header.host_port >= port_count_) {
     ReportUnknownPort(record.source_rack(), header);
     return true;
   }
@@ -93,9 +93,13 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
     return false;
   }
   const EgressChannelKey key{record.source_rack(), header.host_port, header.traffic_class};
-  if (!CheckIncarnations(key, header)) return true;
+  const Channel& channel = GetChannel(key);
+  const bool is_owner = key.traffic_class == kDefaultClass &&
+                        channel.owner == header.ingress_incarnation &&
+                        header.egress_incarnation == context_.incarnation;
+  if (!is_owner && !CheckIncarnations(key, header)) return true;
 
-  ActiveChannel& active = Activate(key);
+  ActiveChannel& active = channel.active != nullptr ? *channel.active : Activate(key);
   if (active.arrival_count == 0 ||
       GetTimeBetween(active.newest_timestamp, header.timestamp) < kChannelTimestampRange / 2) {
     active.newest_timestamp = header.timestamp;

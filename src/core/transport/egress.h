@@ -27,7 +27,7 @@ class Egress {
   Egress(SwitchContext& context, RecordRouter& router);
 
   // Includes the removed ports, which are never connected.
-  [[nodiscard]] size_t port_count() const { return ports_.size(); }
+  [[nodiscard]] size_t port_count() const { return port_count_; }
 
   // Takes a data record or a request for an acknowledgment. Returns false if it is malformed.
   // If the record is the output of `storage`, a reference to that packet replaces a copy.
@@ -181,7 +181,7 @@ class Egress {
     return {packet.source_rack, port, packet.traffic_class};
   }
   Channel& GetChannel(EgressChannelKey key) {
-    return channels_.GetElement(key.traffic_class, key.source_rack * ports_.size() + key.port);
+    return channels_.GetElement(key.traffic_class, key.source_rack * port_count_ + key.port);
   }
   Buffer& GetBuffer(EgressChannelKey key) { return ports_[key.port].buffers[key.traffic_class]; }
   void AddPacketCount(EgressChannelKey key, ptrdiff_t count) {
@@ -229,6 +229,7 @@ class Egress {
   // Serves the resequencers.
   std::pmr::unsynchronized_pool_resource memory_;
   SenderQueue::SenderPool sender_pool_;
+  size_t port_count_ = context_.custody->header().identity.host_port_count;
   std::vector<Port> ports_;
   ClassTable<Channel> channels_;
   ObjectPool<ActiveChannel> active_;

@@ -28,10 +28,10 @@ Ingress::Ingress(SwitchContext& context, RecordRouter& router)
 
 bool Ingress::HasCapacity(HostPortIndex source_port, ChannelKey key) {
   EnqueueAcceptedPackets();
-  const IngressChannel* channel = GetDestination(key).channel;
+  IngressChannel* channel = GetDestination(key).channel;
   return channel == nullptr ? ledger_.HasCapacity(source_port, key.traffic_class)
                             : ledger_.HasCapacity(source_port, key.traffic_class,
-                                                  channel->accounts()[source_port]);
+                                                  channel->accounts().GetCopy(source_port));
 }
 
 double Ingress::GetWindowSize(ChannelKey key) {
@@ -46,10 +46,11 @@ void Ingress::AcceptPacket(HostPortIndex source_port, IpPacket ip_packet, uint32
                            HostLocation destination, TrafficClass traffic_class,
                            size_t packet_count) {
   const size_t size = GetTotalPacketSize(ip_packet, packet_count);
-  Packet* packet = context_.pool.AttachSlot(context_.custody->AllocatePacketSlot(size), size);
+  const Slot slot = context_.custody->AllocatePacketSlot(size);
+  Packet* packet = context_.pool.AttachSlot(slot, size);
   std::memcpy(packet->ip_packet(), ip_packet.bytes().data(), size);
   // The stores above would compete with it for the core's outstanding misses.
-  context_.custody->PrefetchNextSlot(packet->slot.size_class, size);
+  context_.custody->PrefetchNextSlot(slot.size_class, size);
   ForEachIpHeader(packet->ip_packet(), size, packet_count, DecrementTtl);
   FragmentFlowTable fragment_flows(context_.counters.fragments);
   if (ip_packet.is_fragment()) flow_hash = fragment_flows.AddFragment(ip_packet);
@@ -65,7 +66,10 @@ void Ingress::AcceptPacket(HostPortIndex source_port, IpPacket ip_packet, uint32
   ledger_.ChargePort(*packet);
   CacheDigest(*packet);
   const size_t flow_index = flow_hash % accepted_flows_.size();
-  accepted_.push_back({packet, {destination, traffic_class}, !accepted_flows_[flow_index]});
+  AcceptedPacket& accepted = accepted_.emplace_back();
+  accepted.packet = packet;
+  accepted.key = {destination, traffic_class};
+  accepted.needs_prefetch = !accepted_flows_[flow_index];
   accepted_flows_[flow_index] = true;
 }
 
@@ -76,8 +80,7 @@ IngressChannel& Ingress::CreateChannel(ChannelKey key) {
   channel = channels_.Create(
       IngressChannel::Environment{context_, router_, ledger_, sender_pool_, drop_budget_, stalls_,
                                   own_backlog_end_time_, sent_hints_},
-      key, identity, paths_[key.host.rack], ledger_.GetAccounts(channels_.GetNextIndex()),
-      unsettled_classes_[GetHostIndex(key.host)]);
+      key, identity, paths_[key.host.rack], unsettled_classes_[GetHostIndex(key.host)]);
   if (identity.has_history) channel->RestoreHistory(GetHistory(key));
   TrackClassOrder(*channel);
   channels_.PrefetchNextSlot(IngressChannel::GetFootprint());

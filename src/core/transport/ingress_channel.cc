@@ -16,14 +16,14 @@ constexpr size_t kMaxLoadedPacketCount = 32;
 
 IngressChannel::IngressChannel(const Environment& environment, ChannelKey key,
                                ChannelIdentity& identity, RackPath& path,
-                               std::span<Account> accounts, ClassSet& unsettled_classes)
+                               ClassSet& unsettled_classes)
     : context_(environment.context),
       router_(environment.router),
       ledger_(environment.ledger),
       drop_budget_(environment.drop_budget),
       own_backlog_end_time_(environment.own_backlog_end_time),
       sent_hints_(environment.sent_hints),
-      accounts_(accounts),
+      accounts_(context_.config.host_ports.size()),
       identity_(identity),
       path_(path),
       class_path_(path.GetClassPath(key.traffic_class)),
@@ -38,7 +38,6 @@ IngressChannel::IngressChannel(const Environment& environment, ChannelKey key,
 void IngressChannel::PrefetchOldestPacket() const {
   if (sent_.empty()) return;
   PrefetchObject(*sent_.front());
-  PrefetchLine(&accounts_[last_source_port_]);
   if (sent_.size() == 1) return;
   const uint64_t base = identity_.next_sequence - sent_.size();
   PrefetchLine(&GetHint(base + 1));
@@ -68,7 +67,6 @@ void IngressChannel::Enqueue(Packet* packet) {
       RequestAck();
   }
   packet->queue_time = context_.now;
-  last_source_port_ = packet->source_port;
   Account& account = accounts_[packet->source_port];
   AdmissionLedger::ChargeAccount(account, *packet);
   account.is_long |= account.size > SenderQueue::kBurstQuanta * context_.limits.host_mtu;
@@ -92,8 +90,9 @@ size_t IngressChannel::GetMaxHeldSize(const Account& account) const {
 }
 
 void IngressChannel::HoldPackets() {
-  for (size_t port = 0; port < accounts_.size(); ++port)
-    ledger_.Hold(port, traffic_class_, accounts_[port], is_stalled());
+  accounts_.ForEach([&](HostPortIndex port, Account& account) {
+    ledger_.Hold(port, traffic_class_, account, is_stalled());
+  });
 }
 
 TimePoint IngressChannel::GetSendTime() const {
@@ -128,9 +127,8 @@ bool IngressChannel::HasGrant() const {
   const SwitchLimits& limits = context_.limits;
   return sent_count_ < grant_ ||
          (sent_count_ < static_cast<size_t>(reported_grant_ * limits.max_grant_scale) &&
-          std::ranges::any_of(accounts_, [&](const Account& account) {
-            return account.queued_count > 0 && !account.is_long;
-          }));
+          accounts_.HasAny(
+              [](const Account& account) { return account.queued_count > 0 && !account.is_long; }));
 }
 
 bool IngressChannel::CanSendNewPacket() const {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/transport/admission_ledger.h"
+#include "core/transport/channel_accounts.h"
 #include "core/transport/class_order.h"
 #include "core/transport/congestion_window.h"
 #include "core/transport/give_up_timer.h"
@@ -11,7 +11,7 @@
 
 namespace suvi {
 
-struct ChannelKey {
+struct alignas(uint64_t) ChannelKey {
   auto operator<=>(const ChannelKey&) const = default;
 
   HostLocation host;
@@ -76,13 +76,12 @@ class IngressChannel {
   };
 
   IngressChannel(const Environment& environment, ChannelKey key, ChannelIdentity& identity,
-                 RackPath& path, std::span<Account> accounts, ClassSet& unsettled_classes);
+                 RackPath& path, ClassSet& unsettled_classes);
 
   [[nodiscard]] HostLocation destination() const { return destination_; }
   [[nodiscard]] TrafficClass traffic_class() const { return traffic_class_; }
   [[nodiscard]] ChannelKey key() const { return {destination_, traffic_class_}; }
-  // By source port.
-  [[nodiscard]] std::span<const Account> accounts() const { return accounts_; }
+  [[nodiscard]] ChannelAccounts& accounts() { return accounts_; }
   [[nodiscard]] size_t queued_count() const { return queue_.size() + waiting_count_; }
   [[nodiscard]] size_t sent_count() const { return sent_count_; }
   [[nodiscard]] double window_size() const { return window_.size(); }
@@ -265,7 +264,7 @@ class IngressChannel {
   size_t& drop_budget_;
   const TimePoint& own_backlog_end_time_;
   SentPacketHints& sent_hints_;
-  std::span<Account> accounts_;
+  ChannelAccounts accounts_;
   ChannelIdentity& identity_;
   RackPath& path_;
   ClassPath& class_path_;
@@ -277,8 +276,6 @@ class IngressChannel {
   HostLocation destination_;
   TrafficClass traffic_class_;
   ClassSet requested_siblings_ = 0;
-  // For prefetching its account.
-  HostPortIndex last_source_port_ = 0;
   // It has had packets to send ever since an outage.
   bool has_backlog_ = false;
   // Some lost packet lies within the grant.

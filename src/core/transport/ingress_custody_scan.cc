@@ -20,17 +20,14 @@ Duration GetScanInterval(const SwitchContext& context) {
 
 void Ingress::ScanCustody() {
   CustodyStatus& status = context_.counters.custody_status;
-  channels_.ForEach([&](const IngressChannel& channel) {
-    const HostIndex destination = context_.config.addresses.GetHostIndex(channel.destination());
-    for (HostPortIndex port = 0;
-         auto& account : ledger_.GetAccounts(channels_.GetIndex(&channel))) {
-      if (AdmissionLedger::ScanAccount(account)) {
-        status.RecordHeldPair(port, destination, context_.now);
-        if (!ledger_.HasCapacity(port, channel.traffic_class()))
-          status.RecordPausedPort(port, context_.now);
-      }
-      ++port;
-    }
+  channels_.ForEach([&](IngressChannel& channel) {
+    channel.accounts().ForEach([&](HostPortIndex port, AdmissionLedger::Account& account) {
+      if (!AdmissionLedger::ScanAccount(account)) return;
+      status.RecordHeldPair(port, context_.config.addresses.GetHostIndex(channel.destination()),
+                            context_.now);
+      if (!ledger_.HasCapacity(port, channel.traffic_class()))
+        status.RecordPausedPort(port, context_.now);
+    });
   });
   ledger_.EndScan();
   status.EndScan(std::exchange(scan_time_, context_.now), context_.now);

@@ -63,9 +63,9 @@ void Ingress::Restore(bool is_expired) {
     Schedule(channel);
   });
   channels_.ForEach([&](IngressChannel& channel) {
-    for (size_t port = 0; auto& account : ledger_.GetAccounts(channels_.GetIndex(&channel))) {
-      ledger_.HoldExcess(port++, channel.traffic_class(), account);
-    }
+    channel.accounts().ForEach([&](HostPortIndex port, AdmissionLedger::Account& account) {
+      ledger_.HoldExcess(port, channel.traffic_class(), account);
+    });
   });
   ledger_.AllowExcessMemory();
 }

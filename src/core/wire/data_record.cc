@@ -52,8 +52,10 @@ uint32_t GetSamplingKey(RoutedRecord record) {
 }
 
 std::optional<DataRecord> ParseDataRecord(RoutedRecord record) {
+  // It is built in place: copying it would wait for its narrow stores.
+  std::optional<DataRecord> data(std::in_place);
+  DataHeader& header = data->header;
   ByteReader reader(record.body());
-  DataHeader header;
   header.flow_hash = reader.Read<uint32_t>();
   reader.Read<uint8_t>();
   header.queue_delay = reader.Read<uint8_t>();
@@ -69,7 +71,8 @@ std::optional<DataRecord> ParseDataRecord(RoutedRecord record) {
   if (reader.failed() || base_distance >= std::min(header.sequence, kSequenceWindow) ||
       predecessor_distance > base_distance || header.ingress_incarnation == 0 ||
       (record.is_run() && !IsValidRun(reader.rest(), header.packet_count))) {
-    return std::nullopt;
+    data.reset();
+    return data;
   }
   header.base = header.sequence - base_distance;
   header.predecessor = predecessor_distance == 0 ? 0 : header.sequence - predecessor_distance;
@@ -80,7 +83,8 @@ std::optional<DataRecord> ParseDataRecord(RoutedRecord record) {
   header.has_waited_in_stall = (record.flags() & kStallFlag) != 0;
   header.has_overload_mark = (record.flags() & kOverloadFlag) != 0;
   header.is_ack_request = !record.is_data();
-  return DataRecord{header, reader.rest()};
+  data->ip_packet = reader.rest();
+  return data;
 }
 
 }  // namespace suvi
