@@ -58,17 +58,12 @@ class CustodyFile final : public CustodyMemory {
   }
 
   [[nodiscard]] MutableBytes bytes() const override { return {map_.bytes().data(), size_}; }
-  bool Allocate(size_t offset) override {
-    if (!ChangeRange(0, offset, kChunkSize)) return false;
-    // One call costs less than a fault for each page; see journal/edge-pipeline.md.
-    if (offset >= pinned_size_) madvise(&bytes()[offset], kChunkSize, MADV_POPULATE_WRITE);
-    return true;
-  }
+  bool Allocate(size_t offset) override { return ChangeRange(0, offset, kChunkSize); }
   // A file system on a disk may reserve space for the whole range, even if it is allocated. A tmpfs
   // fails only for a hole, and reading that would raise SIGBUS.
   bool Reopen(size_t offset) override {
     struct statfs status {};
-    return ChangeRange(0, offset, kChunkSize) ||
+    return Allocate(offset) ||
            (fstatfs(file_.get(), &status) == 0 && status.f_type != TMPFS_MAGIC &&
             std::cmp_less_equal(offset + kChunkSize, lseek(file_.get(), 0, SEEK_END)));
   }
