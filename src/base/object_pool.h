@@ -63,10 +63,10 @@ class ObjectPool {
   // Returns the RAM of the slots from `index` on, which must be free, to the system.
   void ReleaseMemoryFrom(size_t index) { memory_.ReleaseFrom(index * sizeof(T)); }
 
-  // Visits the live objects in the lowest slots, which fit a small part of a core's cache.
-  template <typename Visitor>
-  void ForEachLowObject(Visitor visit) const {
-    indexes_.ForEachBelow(kMaxLowSize / sizeof(T), [&](size_t index) { visit(*GetSlot(index)); });
+  // Loads the live objects in the lowest slots, which fit a small part of a core's cache.
+  void LoadLiveObjects() const {
+    indexes_.ForEachBelow(kMaxLoadedSize / sizeof(T),
+                          [&](size_t index) { LoadBytes(GetSlot(index), sizeof(T)); });
   }
   // Prefetches the first `size` bytes of the slot of the next Create.
   void PrefetchNextSlot(size_t size = sizeof(T)) const {
@@ -74,7 +74,7 @@ class ObjectPool {
   }
 
  private:
-  static constexpr size_t kMaxLowSize = 32 << 10;
+  static constexpr size_t kMaxLoadedSize = 32 << 10;
 
   [[nodiscard]] T* GetSlot(size_t index) const {
     return reinterpret_cast<T*>(memory_.GetAddress(index * sizeof(T)));

@@ -13,6 +13,7 @@
 #include "base/system_time.h"
 #include "core/link/link_terms.h"
 #include "core/runtime/packet.h"
+#include "core/runtime/switch_limits.h"
 #include "core/switch/query_relay.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/holder/holder_requests.h"
@@ -174,6 +175,9 @@ SwitchDriver::WakeUp SwitchDriver::WaitForBatch(TimePoint deadline) {
   holders_.AddToPoll(poll_set_);
   for (size_t port = 0; port < hosts_.size(); ++port) {
     hosts_[port].port->AddToPoll(poll_set_, core_.GetReadableClasses(port));
+    if (config_.batch_interval() <= kColdCacheGap) continue;
+    working_set_.Add(hosts_[port]);
+    hosts_[port].port->AddToWorkingSet(working_set_);
   }
 
   WakeUp wake_up{GetMonotonicTime()};
@@ -196,6 +200,7 @@ SwitchDriver::WakeUp SwitchDriver::WaitForBatch(TimePoint deadline) {
     }
     // The poll follows the reading of the clock, so that a stall between the two cannot hide
     // datagrams from a batch that then judges its neighbors by the later time.
+    working_set_.Load();
     poll_set_.Wait(Duration::zero());
     if (wake_up.time >= deadline || poll_set_.HasUrgentEvent()) return wake_up;
     should_block = true;

@@ -111,6 +111,7 @@ class SwitchDriver final : private SwitchOutput {
 
   QueryRelay& queries_ = core_.queries();
   PollSet poll_set_;
+  WorkingSet working_set_;
   // The hosts that have a reload.
   size_t reload_count_ = 0;
   // The last SourcePermits::step_count for which each port has an input end.

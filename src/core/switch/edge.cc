@@ -110,7 +110,8 @@ void Edge::PrefetchBatchState() const {
   LoadBytes(&counters, offsetof(SwitchCounters, hashed_packets));
   LoadElements(std::span(counters.host_ports).first(host_ports_.size()));
   PrefetchElements(context_.config.addresses.first_hosts);
-  egress_.PrefetchPorts();
+  ingress_.ledger().LoadPorts();
+  egress_.LoadPorts();
 }
 
 bool Edge::PrepareRecord(Packet* packet) {
@@ -143,8 +144,6 @@ void Edge::SendControl(Packet* packet) {
 
 TimePoint Edge::DeliverFrames() {
   undelivered_footprint_ = 0;
-  if (context_.is_cache_cold && std::exchange(load_time_, context_.now) != context_.now)
-    egress_.LoadWaitingPackets();
   HandleArrivals();
   // The frames that the driver reads next reuse these slots.
   ingress_.CommitConfirmations();

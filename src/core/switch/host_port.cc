@@ -338,19 +338,22 @@ void HostPort::HandleEchoReply(IpAddress destination, TimePoint send_time) {
   echo_.HandleHostReply(index_, *source, send_time);
 }
 
-void HostPort::Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type) {
-  const size_t frame_size = kEthernetHeaderSize + packet->ip_size;
+void HostPort::WriteHeader(const Packet& packet, Bytes destination_mac, uint16_t ether_type) {
   // The ingress ToR marks only a run's first header, which is all that a commit can undo.
-  if (packet->packet_count > 1 && HasCongestionMark(packet->ip_packet())) {
-    ForEachIpHeader(packet->ip_packet(), packet->ip_size, packet->packet_count, MarkCongestion);
+  if (packet.packet_count > 1 && HasCongestionMark(packet.ip_packet())) {
+    ForEachIpHeader(packet.ip_packet(), packet.ip_size, packet.packet_count, MarkCongestion);
   }
-  packet->SetOutputWithHeader(kLengthPrefixSize + kEthernetHeaderSize);
-  ByteWriter writer(packet->output().data());
+  ByteWriter writer(packet.output().data());
   // See GetPrefixedPacketCount.
-  writer.Write<uint32_t>((packet->packet_count - 1) << 24 | frame_size);
-  writer.WriteBytes(destination_mac);
+  writer.Write<uint32_t>((packet.packet_count - 1) << 24 | (kEthernetHeaderSize + packet.ip_size));
+  writer.WriteBytes(destination_mac.first<sizeof(MacAddress)>());
   writer.WriteBytes(gateway_.mac());
   writer.Write<uint16_t>(ether_type);
+}
+
+void HostPort::Stage(Packet* packet) {
+  const size_t frame_size = kEthernetHeaderSize + packet->ip_size;
+  packet->SetOutputWithHeader(kLengthPrefixSize + kEthernetHeaderSize);
   if (is_coalescing_) {
     // Without a send budget, this bounds the burst that follows a pause of the switch.
     packet->ready_time = std::max(packet->ready_time, context_.now - context_.limits.probe_period);
@@ -360,6 +363,28 @@ void HostPort::Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type)
       std::max(packet->ready_time, available_time_));
   staged_.PushBack(packet);
   staged_byte_count_ += frame_size;
+}
+
+void HostPort::StagePackets(double max_size) {
+  const Packet* first = nullptr;
+  while (static_cast<double>(staged_byte_count_) < max_size &&
+         staged_.size() < DatagramBatch::kMaxPieceCount &&
+         (staged_.empty() || HasCrossedLink(*staged_.back()))) {
+    const bool was_staged = !unstaged_.empty();
+    Packet* packet = was_staged ? unstaged_.PopFront() : egress_.PopPacket(index_);
+    if (packet == nullptr) break;
+    if (was_staged && egress_.DiscardIfAbandoned(index_, packet)) continue;
+    Stage(packet);
+    PrefetchBytes(packet->output().data(),
+                  kLengthPrefixSize + kEthernetHeaderSize + kMinIpv4HeaderSize);
+    egress_.log().PrefetchChannel({packet->source_rack, index_, packet->traffic_class});
+    if (first == nullptr) first = packet;
+  }
+  // A packet that has waited is not in the cache, so its bytes are read in a second pass.
+  for (const Packet* packet = first; packet != nullptr; packet = packet->next) {
+    PermitReplies(*packet);
+    WriteHeader(*packet, neighbor_.mac(), GetEtherType(packet->ip_packet()));
+  }
 }
 
 void HostPort::RequestNeighborIfDue() {
@@ -405,17 +430,7 @@ TimePoint HostPort::Transmit() {
   // The budget is too small for frames that wait. Their ready times keep the link's rate.
   double budget = is_coalescing_ ? std::numeric_limits<double>::infinity() : status.send_budget;
   while (budget > 0) {
-    while (send_time <= context_.now &&
-           static_cast<double>(staged_byte_count_) < std::min(budget, kMaxStagedSize) &&
-           staged_.size() < DatagramBatch::kMaxPieceCount &&
-           (staged_.empty() || HasCrossedLink(*staged_.back()))) {
-      const bool was_staged = !unstaged_.empty();
-      Packet* packet = was_staged ? unstaged_.PopFront() : egress_.PopPacket(index_);
-      if (packet == nullptr) break;
-      if (was_staged && egress_.DiscardIfAbandoned(index_, packet)) continue;
-      PermitReplies(*packet);
-      Stage(packet, neighbor_.mac(), GetEtherType(packet->ip_packet()));
-    }
+    if (send_time <= context_.now) StagePackets(std::min(budget, kMaxStagedSize));
     if (staged_.empty()) return send_time <= context_.now ? kNever : send_time;
     const size_t complete_count =
         is_coalescing_

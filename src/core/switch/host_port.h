@@ -94,7 +94,11 @@ class HostPort {
   // Queues what `write` puts into a buffer, if anything. Returns whether it wrote anything.
   template <typename Writer>
   bool SendGatewayFrame(Bytes destination_mac, uint16_t ether_type, Writer write);
-  void Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type);
+  // Reserves the link's time. WriteHeader must follow.
+  void Stage(Packet* packet);
+  void WriteHeader(const Packet& packet, Bytes destination_mac, uint16_t ether_type);
+  // Stages the egress's packets while staged_ has less than `max_size` bytes.
+  void StagePackets(double max_size);
   [[nodiscard]] bool HasPackets() const { return !unstaged_.empty() || egress_.HasPackets(index_); }
   void RequestNeighborIfDue();
   // Sends an ARP request if one is due. Returns the time from which packets may be staged.
@@ -174,7 +178,8 @@ bool HostPort::SendGatewayFrame(Bytes destination_mac, uint16_t ether_type, Writ
     context_.Discard(packet, DiscardReason::kGatewayFrame);
   } else {
     ++staged_gateway_count_;
-    Stage(packet, destination_mac, ether_type);
+    Stage(packet);
+    WriteHeader(*packet, destination_mac, ether_type);
   }
   return true;
 }

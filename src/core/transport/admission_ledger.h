@@ -57,6 +57,13 @@ class AdmissionLedger {
            }) > 1;
   }
 
+  void LoadPorts() const {
+    for (const Port& port : ports_) {
+      LoadBytes(&port, offsetof(Port, buffers));
+      LoadBytes(&port.buffers[kDefaultClass], sizeof(Buffer));
+    }
+  }
+
   // Of all ports.
   [[nodiscard]] size_t held_size() const { return held_size_; }
 

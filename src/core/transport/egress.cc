@@ -13,9 +13,6 @@ constexpr Duration kMaxLag = std::chrono::seconds(60);
 constexpr size_t kLogReserveCount = 64;
 // The bytes in use while a channel or a port has few packets.
 constexpr size_t kActiveChannelFootprint = 4 * kCacheLineSize;
-// A batch writes few of the packets of a port that has more.
-constexpr size_t kMaxLoadedPacketCount = 48;
-constexpr size_t kBufferFootprint = kCacheLineSize;
 
 Ack MakeAnswer(const DataHeader& header) {
   Ack ack;
@@ -52,29 +49,10 @@ void Egress::PrefetchWindow(EgressChannelKey key) {
   log_.PrefetchRecord(key);
 }
 
-void Egress::LoadWaitingPackets() {
-  const auto for_each_packet = [&](auto visit) {
-    context_.pool.ForEachLowPacket([&](const Packet& packet) {
-      const HostPortIndex port = packet.destination.port;
-      if (packet.owner != 0 && ports_[port].packet_count <= kMaxLoadedPacketCount)
-        visit(packet, GetKey(port, packet));
-    });
-  };
-  for_each_packet([&](const Packet& packet, EgressChannelKey key) {
-    LoadBytes(packet.ip_packet() - kEthernetHeaderSize, kEthernetHeaderSize + kMinIpv4HeaderSize);
-    PrefetchChannel(key);
-  });
-  for_each_packet([&](const Packet& /*packet*/, EgressChannelKey key) {
-    if (const ActiveChannel* active = GetChannel(key).active)
-      LoadBytes(active, kActiveChannelFootprint);
-    log_.PrefetchRecord(key);
-  });
-}
-
-void Egress::PrefetchPorts() const {
+void Egress::LoadPorts() const {
   for (const Port& port : ports_) {
-    PrefetchLine(&port);
-    PrefetchBytes(&port.buffers[kDefaultClass], kBufferFootprint);
+    LoadBytes(&port, kCacheLineSize);
+    LoadBytes(&port.buffers[kDefaultClass], sizeof(Buffer));
   }
 }
 
@@ -279,7 +257,6 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* s
     packet->sender = FindSender(former_addresses_ ? *former_addresses_ : context_.config.addresses,
                                 data.ip_packet);
   packet->source_rack = active.key.source_rack;
-  packet->destination.port = active.key.port;
   packet->traffic_class = active.key.traffic_class;
   packet->owner = header.ingress_incarnation;
   packet->queue_time = context_.now;

@@ -35,10 +35,8 @@ class Egress {
   // The stages before HandleRecord. The port of `key` must exist.
   void PrefetchChannel(EgressChannelKey key);
   void PrefetchWindow(EgressChannelKey key);
-  // Loads what writing the packets of earlier batches will touch, for ports that have few.
-  void LoadWaitingPackets();
   // What most batches touch.
-  void PrefetchPorts() const;
+  void LoadPorts() const;
   // Moves held packets whose predecessors have arrived to the host ports' queues.
   void ReleasePackets();
   // Sends the acknowledgments that are due, and returns when the next one is.

@@ -51,7 +51,7 @@ class Ingress {
   void PrefetchChannel(ChannelKey key);
   void PrefetchSentPackets(ChannelKey key) {
     if (const IngressChannel* channel = GetDestination(key).channel)
-      channel->PrefetchOldestPacket();
+      channel->PrefetchOldestPackets();
   }
   void HandleRouteChange(RackId rack);
   // Call before Poll if the route status or the incarnation of `rack` may have changed.

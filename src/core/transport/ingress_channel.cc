@@ -9,8 +9,9 @@ namespace {
 
 // An ECN-capable packet is marked after it has waited for this many round trips.
 constexpr int kEcnRoundTrips = 4;
-// For one report. It bounds the cost of loading packets that the report does not change.
-constexpr size_t kMaxLoadedPacketCount = 32;
+// For each list of one report. It bounds the cost of loading packets that the report skips.
+constexpr size_t kMaxLoadedPacketCount = 48;
+constexpr size_t kHintsPerLine = kCacheLineSize / sizeof(void*);
 
 }  // namespace
 
@@ -35,25 +36,41 @@ IngressChannel::IngressChannel(const Environment& environment, ChannelKey key,
       give_up_timer_(context_.limits, environment.stalls, context_.now),
       queue_(context_.limits.host_mtu, &environment.sender_pool) {}
 
-void IngressChannel::PrefetchOldestPacket() const {
+void IngressChannel::PrefetchOldestPackets() const {
   if (sent_.empty()) return;
   PrefetchObject(*sent_.front());
   if (sent_.size() == 1) return;
-  const uint64_t base = identity_.next_sequence - sent_.size();
-  PrefetchLine(&GetHint(base + 1));
-  PrefetchLine(&GetHint(base + 1 + kCacheLineSize / sizeof(void*)));
+  const auto prefetch_hints = [&](size_t distance) {
+    PrefetchLine(&GetHint(identity_.next_sequence - distance));
+    if (distance > kHintsPerLine / 2)
+      PrefetchLine(&GetHint(identity_.next_sequence - distance + kHintsPerLine));
+  };
+  prefetch_hints(sent_.size());
+  if (unreceived_.empty() || unreceived_.size() == sent_.size()) return;
+  PrefetchObject(*unreceived_.front());
+  prefetch_hints(unreceived_.size());
 }
 
+// HandleAck walks sent_ through the last resolved packet, and unreceived_ through the last run. It
+// also reads the packet after each.
 void IngressChannel::LoadReportedPackets(const Ack& ack) const {
   if (sent_.size() <= 1 || ack.kind != AckKind::kReport) return;
-  // Loss detection reads the first packet that the report leaves out.
-  uint64_t end = ack.cumulative + 1;
-  for (const AckRun& run : std::span(ack.runs).first(ack.run_count)) end += run.length;
-  const uint64_t base = GetBase();
-  end = std::min({end, identity_.next_sequence, base + kMaxLoadedPacketCount});
-  for (uint64_t sequence = base + 1; sequence < end; ++sequence) {
-    if (const Packet* packet = GetHint(sequence)) LoadBytes(packet, sizeof(Packet));
+  uint64_t run_end = ack.cumulative;
+  uint64_t resolved_end = run_end;
+  for (const AckRun& run : std::span(ack.runs).first(ack.run_count)) {
+    run_end += run.length;
+    if (run.state == CopyState::kResolved) resolved_end = run_end;
   }
+  // Returns the last sequence that it has covered.
+  const auto load_packets = [&](uint64_t previous, uint64_t last) {
+    last = std::min({last, identity_.next_sequence - 1, previous + kMaxLoadedPacketCount});
+    for (uint64_t sequence = previous + 1; sequence <= last; ++sequence) {
+      if (const Packet* packet = GetHint(sequence)) LoadBytes(packet, sizeof(Packet));
+    }
+    return last;
+  };
+  const uint64_t last = load_packets(GetBase(), resolved_end);
+  if (!unreceived_.empty()) load_packets(std::max(last, unreceived_.front()->sequence), run_end);
 }
 
 void IngressChannel::Enqueue(Packet* packet) {
@@ -97,7 +114,7 @@ void IngressChannel::HoldPackets() {
 
 TimePoint IngressChannel::GetSendTime() const {
   if ((queue_.empty() && !has_packets_to_resend_) || !give_up_timer_.CanSendToHost()) return kNever;
-  if (router_.GetIncarnation(destination_.rack) == 0) return kNever;
+  if (GetAdvertisedIncarnation() == 0) return kNever;
   if (!has_packets_to_resend_ && !CanSendNewPacket()) return kNever;
   return has_packets_to_resend_ ? std::max(window_.GetSendTime(), loss_timer_.resend_time())
                                 : window_.GetSendTime();
@@ -169,9 +186,8 @@ void IngressChannel::Send() {
 // A packet that was sent to one egress incarnation may have been delivered, so it must never reach
 // another. So the target changes only while none is outstanding. The map can be stale, and decides
 // only if no incarnation has answered.
-void IngressChannel::UpdateTarget() {
+void IngressChannel::UpdateTarget(Incarnation advertised) {
   if (!sent_.empty()) return;
-  const Incarnation advertised = router_.GetIncarnation(destination_.rack);
   const bool has_changed = std::exchange(identity_.advertised, advertised) != advertised;
   if (path_.answered_incarnation != 0) {
     SetTarget(path_.answered_incarnation);
@@ -192,7 +208,7 @@ void IngressChannel::SetTarget(Incarnation target) {
 
 void IngressChannel::SendNewPacket() {
   has_unused_answer_ = false;
-  UpdateTarget();
+  UpdateTarget(GetAdvertisedIncarnation());
   Packet* packet = NeedsAnswer() ? queue_.ExtractPacketsQueuedBy(path_.answer_deadline, 1).front()
                                  : queue_.Pop();
   newest_accept_time_ = std::max(newest_accept_time_, packet->queue_time);
@@ -290,10 +306,11 @@ void IngressChannel::Transmit(Packet& packet) {
 }
 
 void IngressChannel::RequestAck() {
-  if (router_.GetIncarnation(destination_.rack) == 0) return;
+  const Incarnation advertised = router_.GetIncarnation(destination_.rack);
+  if (advertised == 0) return;
   last_send_time_ = context_.now;
   is_request_deferred_ = false;
-  UpdateTarget();
+  UpdateTarget(advertised);
   Packet* request = context_.pool.Allocate(Packet::kHeadroom + kMaxVisitedSize);
   DataHeader header = MakeHeader();
   header.is_ack_request = true;

@@ -44,7 +44,7 @@ struct ChannelHistory {
 
 // The packets that a ToR's channels have sent, by channel and sequence, so that those of one report
 // can be prefetched together rather than along their list. An entry can be outdated or overwritten.
-using SentPacketHints = std::array<const Packet*, 2048>;
+using SentPacketHints = std::array<const Packet*, 4096>;
 
 // The sending half of a channel, from this ToR to one host in one class, while it has work.
 //
@@ -108,7 +108,7 @@ class IngressChannel {
   // The bytes at the start of the object that a channel with a short queue uses.
   static constexpr size_t GetFootprint() { return sizeof(IngressChannel) - sizeof(tails_); }
   // Call these before HandleAck: the first some time before the second.
-  void PrefetchOldestPacket() const;
+  void PrefetchOldestPackets() const;
   void LoadReportedPackets(const Ack& ack) const;
 
   // Takes custody of a packet that is charged to its host port.
@@ -199,6 +199,12 @@ class IngressChannel {
   [[nodiscard]] bool IsWithinGrant(const Packet& packet) const {
     return packet.sequence - GetBase() < grant_;
   }
+  // As RecordRouter::GetIncarnation at the latest Ingress::UpdatePath, without its two cache
+  // misses.
+  [[nodiscard]] Incarnation GetAdvertisedIncarnation() const {
+    return path_.is_trusted() ? path_.advertised_incarnation
+                              : router_.GetIncarnation(destination_.rack);
+  }
   [[nodiscard]] TimePoint GetSendTime() const;
   [[nodiscard]] bool IsDraining() const {
     return context_.now < std::max(hold_end_time_, path_.hold_end_time);
@@ -223,7 +229,7 @@ class IngressChannel {
     ++accounts_[packet->source_port].queued_count;
     queue_.Push(packet);
   }
-  void UpdateTarget();
+  void UpdateTarget(Incarnation advertised);
   void SetTarget(Incarnation target);
   void SendNewPacket();
   void AddSentPacket(Packet* packet, uint64_t sequence);

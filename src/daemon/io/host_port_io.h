@@ -10,6 +10,7 @@
 #include "core/wire/run.h"
 #include "daemon/io/host_io_state.h"
 #include "daemon/io/poll_set.h"
+#include "daemon/io/working_set.h"
 
 namespace suvi {
 
@@ -31,6 +32,8 @@ class HostPortIo {
 
   // Input that would have to wait for another than `readable_classes` need not wake the switch.
   virtual void AddToPoll(PollSet& poll_set, ClassSet readable_classes) = 0;
+  // Adds what each batch touches.
+  virtual void AddToWorkingSet(WorkingSet& /*working_set*/) const {}
   virtual void BeginBatch(TimePoint now) = 0;
 
   [[nodiscard]] virtual bool is_tap() const = 0;

@@ -237,6 +237,16 @@ void StreamHostPort::AddToPoll(PollSet& poll_set, ClassSet readable_classes) {
   }
 }
 
+void StreamHostPort::AddToWorkingSet(WorkingSet& working_set) const {
+  working_set.Add(*this);
+  working_set.Add(inputs_.front());
+  if (!is_connected_) return;
+  working_set.Add(connections_.back());
+  connections_.back().unread_packets.AddToWorkingSet(working_set);
+  working_set.Add(storage_.stream_commits());
+  working_set.Add(storage_.port_commits().unread_packet_count);
+}
+
 void StreamHostPort::BeginBatch(TimePoint now) {
   for (Input& input : inputs_) {
     const bool is_empty = input.is_polled && (input.connections.front().events & ~POLLOUT) == 0;

@@ -35,6 +35,7 @@ class StreamHostPort final : public HostPortIo {
   void SetRunPolicy(RunPolicy policy) { run_policy_ = std::move(policy); }
 
   void AddToPoll(PollSet& poll_set, ClassSet readable_classes) override;
+  void AddToWorkingSet(WorkingSet& working_set) const override;
   void BeginBatch(TimePoint now) override;
   [[nodiscard]] bool is_tap() const override { return false; }
   [[nodiscard]] uint64_t connection_id() const override {

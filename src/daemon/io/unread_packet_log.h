@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/file_descriptor.h"
+#include "daemon/io/working_set.h"
 
 namespace suvi {
 
@@ -22,6 +23,9 @@ class UnreadPacketLog {
   void RecordWrite(std::span<const iovec> frames, size_t written_size);
   // Forgets the writes that the peer of `socket` has certainly read.
   void RemoveReadWrites(const FileDescriptor& socket);
+  void AddToWorkingSet(WorkingSet& working_set) const {
+    if (!writes_.empty()) working_set.Add(writes_.front());
+  }
 
  private:
   struct Write {
