@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/errors.h"
 #include "management/topology/resolve.h"
@@ -14,6 +15,11 @@ namespace {
 constexpr TimePoint kStartTime{std::chrono::seconds(1000)};
 // Handshakes, 15 hops of probes and the restart fallback together take under 100 periods.
 constexpr int kConvergenceTimeoutPeriods = 500;
+
+// A round lasts one link delay, so with unrelated phases it has too few switches for several
+// threads. In a fabric above the first count, groups of about the second share a phase.
+constexpr size_t kMaxUngroupedSwitchCount = 1024;
+constexpr size_t kPhaseGroupSize = 128;
 
 bool IsConverged(const SimulatedSwitch& process) {
   const SwitchCounters& counters = process.shared_state().counters();
@@ -57,18 +63,27 @@ SimulatedFabric::SimulatedFabric(Topology topology, MachineModel model, uint64_t
     switches_.emplace_back(std::move(config), model_, random()).SetProbesDeferred(model_.is_ideal);
   }
   // Processes start over one period, so that their probe timers have different phases.
-  std::vector<std::pair<TimePoint, SwitchId>> starts;
+  const Duration phase_step =
+      switches_.size() > kMaxUngroupedSwitchCount
+          ? std::max<Duration>(probe_period() / (switches_.size() / kPhaseGroupSize), Duration(1))
+          : Duration(1);
+  std::map<TimePoint, std::vector<SwitchId>> starts;
   for (const SimulatedSwitch& process : switches_) {
     // In the network model, a seed gives the same phases at every scale of time.
     const Duration offset =
         model_.is_ideal ? std::chrono::floor<Duration>(probe_period() * random.DrawFraction())
                         : Duration(random() % probe_period().count());
-    starts.emplace_back(now_ + offset, process.config().id);
+    starts[now_ + offset / phase_step * phase_step].push_back(process.config().id);
   }
-  std::sort(starts.begin(), starts.end());
-  for (const auto& [time, id] : starts) {
+  for (const auto& [time, group] : starts) {
     RunUntil(time);
-    ApplyFault({.action = FaultAction::kRestart, .target = id});
+    const std::vector<SwitchId>& ids = group;
+    thread_pool_.ForEachIndex(ids.size(), [&](size_t index) { switches_[ids[index]].Start(now_); });
+    for (const SwitchId id : ids) {
+      WakeRack(id);
+      switch_queue_.Cancel(id);
+      ScheduleSwitch(id);
+    }
   }
 }
 
