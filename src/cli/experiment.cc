@@ -38,6 +38,7 @@ ExperimentInputs::ExperimentInputs(CLI::App& app, bool has_flows) {
 }
 
 FlowTable ExperimentInputs::ReadFlows(const Topology& topology) const {
+  const ActivityReporter activity("reading the flows");
   return ReadFlowFile(flow_path_, &topology);
 }
 
@@ -73,6 +74,12 @@ RunResult RunWithProgress(const std::string& label, const Fabric& fabric, const 
   options.on_progress = [&](std::string_view status) {
     signals.ThrowIfStopRequested();
     progress.Update(status);
+  };
+  std::optional<ActivityReporter> evaluation;
+  options.on_evaluation = [&] {
+    signals.ThrowIfStopRequested();
+    progress.Clear();
+    evaluation.emplace(label + ": writing the results");
   };
   return RunFlows(fabric, flows, options);
 }

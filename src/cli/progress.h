@@ -3,6 +3,7 @@
 #include <chrono>
 #include <string>
 #include <string_view>
+#include <thread>
 
 #include "base/system_time.h"
 
@@ -28,6 +29,16 @@ class ProgressReporter {
   bool is_terminal_;
   bool is_line_visible_ = false;
   TimePoint last_print_time_ = GetMonotonicTime();
+};
+
+// Reports the time that an operation without a count of its work has taken, for as long as the
+// object lives. Off a terminal, it begins only after five seconds.
+class ActivityReporter {
+ public:
+  explicit ActivityReporter(std::string activity);
+
+ private:
+  std::jthread thread_;
 };
 
 }  // namespace suvi

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "cli/command.h"
 #include "cli/output_guard.h"
+#include "cli/progress.h"
 #include "lab/check/result_files.h"
 #include "lab/report/report.h"
 
@@ -40,7 +41,9 @@ class ReportCommand : public Command {
       RefuseToReplace("--summary", summary_path_, {&page_path_, 1});
     }
 
+    std::optional<ActivityReporter> activity(std::in_place, "reading the results");
     const std::vector<LabeledRun> runs = ReadRuns(results);
+    activity.reset();
     if (!summary_path_.empty()) {
       if (runs.size() > 1) {
         throw InputError(
@@ -51,7 +54,9 @@ class ReportCommand : public Command {
     fmt::print("{}",
                runs.size() == 1 ? FormatRunResult(runs.front().result) : FormatComparison(runs));
     for (const std::string& warning : ListSetupWarnings(runs)) fmt::print("Warning: {}\n", warning);
+    activity.emplace("writing the page");
     WriteHtmlReport(runs, page_path_, results);
+    activity.reset();
     fmt::print("\nWrote {}\n", page_path_.string());
 
     const bool has_broken_promise = std::ranges::any_of(

@@ -127,10 +127,12 @@ class SimulateCommand : public Command {
                                         std::span<const Fault> faults,
                                         const MachineModel& model) const {
     ProgressReporter progress("simulating");
+    std::optional<ActivityReporter> start(std::in_place, "simulating the start");
     SimulatedFabric fabric(std::move(topology), model.is_ideal ? model : MachineModel{}, seed_,
                            job_count_);
     // The fabric starts on idle machines, which become slow at time zero.
     fabric.WaitUntilConverged();
+    start.reset();
     fabric.model() = model;
     SimulationResult result =
         SimulateRun(fabric, flows, faults, seed_, [&](Duration time, size_t finished_count) {

@@ -1,9 +1,13 @@
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <iostream>
 #include <set>
 
 #include "base/text_file.h"
 #include "cli/command.h"
 #include "cli/options.h"
+#include "cli/progress.h"
 #include "lab/workload/flow_file.h"
 #include "lab/workload/generators.h"
 #include "management/topology/topology_file.h"
@@ -71,7 +75,13 @@ class WorkloadCommand : public Command {
     }
     if (options_.skew > kMaxSkew) throw InputError("--skew must be at most 3");
     if (distribution_) options_.distribution = LoadDistribution(*distribution_);
-    WriteFlowFile(GenerateWorkload(kind_, LoadTopology(topology_path_), options_), std::cout);
+    std::optional<ActivityReporter> activity(std::in_place, "generating the flows");
+    const FlowTable flows = GenerateWorkload(kind_, LoadTopology(topology_path_), options_);
+    // A pager or a terminal would show the reports among the rows.
+    if (struct stat status = {}; fstat(STDOUT_FILENO, &status) != 0 || !S_ISREG(status.st_mode)) {
+      activity.reset();
+    }
+    WriteFlowFile(flows, std::cout);
     return ExitStatus::kSuccess;
   }
 

@@ -319,7 +319,7 @@ RunResult RunFlows(const Fabric& fabric, const FlowTable& flows, const RunOption
   malloc_trim(0);
   // Its temporary tables must return to the system, rather than to the arena of one thread.
   mallopt(M_MMAP_THRESHOLD, 4 << 20);
-  options.on_progress("writing the results");
+  options.on_evaluation();
   RunResult result = EvaluateRun(fabric.topology(), flows, std::move(records), std::move(evidence),
                                  {.run_id = run_id});
   WriteRunResult(result, flows, options.output_directory);

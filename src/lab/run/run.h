@@ -18,6 +18,8 @@ struct RunOptions {
   std::optional<Duration> start_unix_time;
   // Called several times a second. It may throw to cancel the run, which then writes no result.
   std::function<void(std::string_view status)> on_progress = [](std::string_view) {};
+  // Called once, after the last on_progress. It may throw too.
+  std::function<void()> on_evaluation = [] {};
   // Set to record another program, with an empty flow table. It is called from time zero on,
   // several times a second. The run ends with the program and, unless that is interrupted, the last
   // fault.
