@@ -118,8 +118,8 @@ class CutTable {
 // Raises each job's bound to its longest chain of flows.
 void AddChainBounds(const IdealTimeModel& model, const FlowTable& flows,
                     std::span<JobResult> jobs) {
-  // Each flow's earliest finish, from its job's start.
-  std::vector<Duration> finishes(flows.size(), kNoTime);
+  // Each flow's earliest finish, from its job's start. Only dependents read it.
+  std::vector<Duration> finishes(flows.has_dependencies() ? flows.size() : 0, kNoTime);
   std::vector<FlowIndex> stack;
   for (FlowIndex root = 0; root < flows.size(); ++root) {
     if (flows[root].job == kNoJob || jobs[flows[root].job].start == kNoTime) continue;
@@ -136,8 +136,9 @@ void AddChainBounds(const IdealTimeModel& model, const FlowTable& flows,
         start = std::max(start, finishes[dependency.index] + flow.start);
       }
       if (stack.size() > depth) continue;
-      finishes[index] = start + model.GetSendTime(flow);
-      job.lower_bound = std::max(job.lower_bound, finishes[index]);
+      const Duration finish = start + model.GetSendTime(flow);
+      if (!finishes.empty()) finishes[index] = finish;
+      job.lower_bound = std::max(job.lower_bound, finish);
       stack.pop_back();
     }
   }

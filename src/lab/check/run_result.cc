@@ -22,7 +22,7 @@ namespace {
 constexpr Duration kMinHostLatenessTime = std::chrono::seconds(1);
 
 std::vector<JobResult> EvaluateJobs(const Evidence& evidence, const FlowTable& flows,
-                                    std::span<const SenderRecord> senders) {
+                                    const FlowArray<SenderRecord>& senders) {
   std::vector<JobResult> jobs;
   for (const std::string& name : flows.job_names()) jobs.push_back({.name = name});
   for (FlowIndex index = 0; index < flows.size(); ++index) {
@@ -42,7 +42,7 @@ std::vector<JobResult> EvaluateJobs(const Evidence& evidence, const FlowTable& f
 }
 
 std::vector<FlowResult> EvaluateFlows(const Evidence& evidence, const FlowTable& flows,
-                                      std::span<const SenderRecord> senders) {
+                                      const FlowArray<SenderRecord>& senders) {
   const Topology& topology = evidence.topology;
   const std::vector<RackId> racks = ListHostRacks(topology);
   const std::vector<bool> is_local = ListCoveredSwitches(topology, evidence.fabric);
@@ -167,7 +167,7 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, HostReco
     }
   }
   // Memory peaks here, so each table of `records` is freed after its last use.
-  records.receivers = std::vector<ReceiverRecord>();
+  records.receivers = {};
   result.flows = EvaluateFlows(evidence, flows, std::exchange(records.senders, {}));
   hosts.flow_count = result.flows.size();
   uint64_t row_digest = 0;

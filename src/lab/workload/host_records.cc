@@ -1,6 +1,7 @@
 #include "lab/workload/host_records.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
 
@@ -43,10 +44,14 @@ void HostRecords::Merge(const HostRecords& other) {
       rack_load.size() != other.rack_load.size() || bin_width != other.bin_width) {
     throw InputError("the records differ in flow count, host count, rack count or bin width");
   }
-  for (size_t flow = 0; flow < senders.size(); ++flow) {
-    if (senders[flow].scheduled_start == kNoTime) senders[flow] = other.senders[flow];
+  const FlowArray<SenderRecord> own_senders = std::exchange(senders, {});
+  const FlowArray<ReceiverRecord> own_receivers = std::exchange(receivers, {});
+  for (FlowIndex flow = 0; flow < own_senders.size(); ++flow) {
+    senders.AddFlow(
+        (own_senders[flow].scheduled_start == kNoTime ? other.senders : own_senders)[flow]);
+    receivers.AddFlow(own_receivers[flow]);
+    AddRecord(other.receivers[flow], receivers[flow]);
   }
-  AddRecords(other.receivers, receivers);
   AddRecords(other.hosts, hosts);
   host_loads.insert(host_loads.end(), other.host_loads.begin(), other.host_loads.end());
   for (size_t rack = 0; rack < rack_load.size(); ++rack) {

@@ -9,7 +9,7 @@
 #include "base/switch_counters.h"
 #include "base/traffic_class.h"
 #include "lab/workload/byte_series.h"
-#include "lab/workload/flow_table.h"
+#include "lab/workload/flow_array.h"
 
 namespace suvi {
 
@@ -151,9 +151,9 @@ struct HostRecords {
   [[nodiscard]] std::vector<std::vector<FlowIndex>> ListScheduledFlows(const FlowTable& flows,
                                                                        size_t host_count) const;
 
-  // Indexed by FlowIndex. Entries of other machines' hosts have their default values.
-  std::vector<SenderRecord> senders;
-  std::vector<ReceiverRecord> receivers;
+  // Entries of other machines' hosts have their default values.
+  FlowArray<SenderRecord> senders;
+  FlowArray<ReceiverRecord> receivers;
   // Indexed by HostIndex.
   std::vector<HostTotals> hosts;
   // Indexed by HostIndex during the run; afterwards only the hosts that carried data remain.

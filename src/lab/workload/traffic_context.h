@@ -57,8 +57,7 @@ struct TrafficContext {
   const CustodyReader custody;
   DependencyTracker tracker;
   HostRecords records;
-  // By FlowIndex.
-  std::vector<ReceiveState> receive_states;
+  FlowArray<ReceiveState> receive_states;
   // By HostIndex: its flows without dependencies, until the host takes them.
   std::vector<std::vector<FlowIndex>> independent_flows;
   std::vector<HostSharedState> shared_states;

@@ -110,10 +110,15 @@ TrafficContext::TrafficContext(const Topology& fabric_topology, const FlowTable&
       shared_states(topology.addresses.host_count()) {
   min_delays.resize(placement.active_hosts.size());
   for (SharedValue<Duration>& delay : min_delays) delay.Set(Duration::max());
-  ReserveInParallel(receive_states, flows.size());
-  ReserveInParallel(records.senders, flows.size());
-  RunInParallel(flows.size(), {[&] { receive_states.resize(flows.size()); },
-                               [&] { records.senders.resize(flows.size()); }});
+  const auto has_local = [&](HostIndex Flow::*end) {
+    return [&, end](FlowIndex flow) { return placement.IsLocal(flows[flow].*end); };
+  };
+  RunInParallel(flows.size(), {[&] {
+                                 receive_states = {flows.size(), has_local(&Flow::destination)};
+                               },
+                               [&] {
+                                 records.senders = {flows.size(), has_local(&Flow::source)};
+                               }});
   records.hosts.resize(topology.addresses.host_count());
   for (HostIndex host = 0; host < records.hosts.size(); ++host) {
     records.host_loads.push_back({.host = host});
@@ -195,10 +200,7 @@ HostRecords TrafficSession::TakeRecords(TimePoint now) {
   std::erase_if(records.host_loads, [](const HostLoad& load) {
     return load.sent.bytes.empty() && load.received.bytes.empty();
   });
-  ReserveInParallel(records.receivers, records.senders.size());
-  for (const ReceiveState& state : std::exchange(context_->receive_states, {})) {
-    records.receivers.push_back(state.record);
-  }
+  records.receivers = {std::exchange(context_->receive_states, {}), &ReceiveState::record};
   std::ranges::sort(records.port_failures, {}, [](const PortFailure& failure) {
     return std::pair(failure.time, failure.host);
   });

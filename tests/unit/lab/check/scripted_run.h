@@ -233,9 +233,9 @@ class ScriptedRun {
                              std::string_view id = {}) {
     const auto count = static_cast<uint32_t>(flow.GetPacketCount());
     const Duration start = now() - kStartTime;
-    records.senders.push_back(
+    records.senders.AddFlow(
         {start, start, start, start + kPeriod, start + kPeriod, count, FlowState::kCompleted});
-    records.receivers.push_back({.received_packets = count});
+    records.receivers.AddFlow({.received_packets = count});
     records.hosts[flow.source].sent_packets += count;
     records.hosts[flow.destination].received_packets += count;
     GetTorCounters(flow.source).accepted.Add(count);

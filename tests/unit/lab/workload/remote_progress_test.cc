@@ -76,7 +76,7 @@ TEST(RemoteProgressTest, SilenceTimeoutsOfDependentStepsDoNotAddUp) {
   IdealNetwork network(ParseRows(rows), 2);
   PartitionUntil(network, Duration::max());
   const HostRecords records = network.Run();
-  EXPECT_EQ(records.senders.back().state, FlowState::kNotStarted);
+  EXPECT_EQ(records.senders[records.senders.size() - 1].state, FlowState::kNotStarted);
   EXPECT_EQ(records.cancelled_flow_count, 2 * 199);
   EXPECT_LT(network.elapsed(), seconds(45));
 }
