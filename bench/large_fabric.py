@@ -16,6 +16,7 @@ import argparse
 import contextlib
 import json
 import random
+import signal
 import sys
 import tempfile
 import threading
@@ -124,8 +125,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--suvi", default=DEFAULT_PROGRAM)
     parser.add_argument("--pods", type=int, default=POD_COUNT)
     parser.add_argument("--open-flows", type=int, default=32_000_000, help="in all 64 pods")
-    parser.add_argument("--link-rate", default="600kbit")
-    parser.add_argument("--probe-period-s", type=float, default=0.4)
+    parser.add_argument("--link-rate", default="300kbit")
+    parser.add_argument("--probe-period-s", type=float, default=0.8)
     parser.add_argument("--skew", type=float, default=0.2, help="of the racks' loads")
     parser.add_argument("--duration-s", type=int, default=180)
     parser.add_argument("--plateau-s", type=int, default=60, help="the swing's steady end")
@@ -137,6 +138,7 @@ def parse_options() -> argparse.Namespace:
 
 
 def main() -> int:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     options = parse_options()
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = options.output_dir or Path(temporary_directory)

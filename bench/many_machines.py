@@ -11,6 +11,11 @@ measures bare UDP round trips, and stops them. The clocks must agree within a fe
 copy every machine's part/result to one machine, and print the figures:
 
     bench/many_machines.py figures result-* --summary merged.json
+
+For the large preset on 256 machines of 4 cores, allow 90 s until --start-at, and give `swing`:
+
+    --preset large --shape cores-per-machine=4 --link-mbps 1 --set hold_timeout=10s --ping-peers 8
+    --open-flows 32000000 --skew 0.2 --phase 20 --duration 140
 """
 
 import argparse
@@ -46,7 +51,7 @@ STEP_COUNT = 6
 # Of a 1,442-byte frame.
 PAYLOAD_SHARE = 1400 / 1442
 # Two peaks, and then a plateau. `balance` needs half of the loaded time without steps or faults.
-SWING_S = 16
+PHASE_COUNT = 4
 DEFAULT_DURATIONS_S = {"mesh": 10, "training": (STEP_COUNT + 1) * STEP_S, "swing": 48}
 
 
@@ -97,8 +102,10 @@ class MachineRun:
         options = self.options
         if options.workload == "swing":
             run_suvi(options.suvi, "workload", "swing", f"--topology={self.topology_path}",
-                     "--period=4s", f"--duration={options.duration}s", f"--seed={options.seed}",
-                     f"--plateau={options.duration - SWING_S}s",
+                     f"--period={options.phase}s", f"--duration={options.duration}s",
+                     f"--plateau={options.duration - PHASE_COUNT * options.phase}s",
+                     *([f"--skew={options.skew}"] if options.skew else []),
+                     f"--seed={options.seed}",
                      f"--open-flows={options.open_flows}", output=self.flow_path)
             return
         flows = list_training_flows(list(range(len(self.host_machines))), 1e6 * options.link_mbps,
@@ -110,7 +117,6 @@ class MachineRun:
 
     def send_flow_file(self) -> None:
         options = self.options
-        self.write_flows()
         self.run_fabric_command(
             "run", f"--flows={self.flow_path}", f"--output-dir={self.result_directory}",
             f"--start-at={options.start_at}", f"--machine={options.machine}",
@@ -173,6 +179,8 @@ class MachineRun:
     def run(self) -> None:
         if self.options.rejoin:
             shutil.rmtree(self.run_directory, ignore_errors=True)
+        elif self.options.workload != "mesh":
+            self.write_flows()
         try:
             self.run_fabric_command("up", self.topology_path, f"--machine={self.options.machine}",
                                     "--no-wait" if self.options.rejoin else "--timeout=60s")
@@ -270,6 +278,9 @@ def add_run_options(command: argparse.ArgumentParser, workload: str) -> None:
         command.add_argument("--faults", type=Path, help="a fault file")
     if workload == "swing":
         command.add_argument("--open-flows", type=int, default=4_000_000)
+        command.add_argument("--phase", type=float, default=4, metavar="SECONDS",
+                             help="of each of two troughs and two peaks (default: %(default)s)")
+        command.add_argument("--skew", type=float, help="of the racks' loads (default: even)")
 
 
 def main() -> None:
