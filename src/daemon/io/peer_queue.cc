@@ -8,12 +8,19 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include <cerrno>
+
 namespace suvi {
 namespace {
 
-// Returns the first word of `attribute`, which `show_flag` requests, for the socket at `inode`.
-std::optional<uint32_t> QueryAttribute(const FileDescriptor& netlink, uint32_t inode,
-                                       uint32_t show_flag, uint16_t attribute) {
+FileDescriptor OpenDiagnosticSocket() {
+  return FileDescriptor(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+}
+
+// The kernel answers within the call. Returns false unless the answer fills `response`.
+template <typename Response>
+bool SendQuery(const FileDescriptor& netlink, uint32_t inode, uint32_t show_flag,
+               Response& response) {
   const struct {
     nlmsghdr header;
     unix_diag_req body;
@@ -24,15 +31,29 @@ std::optional<uint32_t> QueryAttribute(const FileDescriptor& netlink, uint32_t i
              .udiag_ino = inode,
              .udiag_show = show_flag,
              .udiag_cookie = {UINT32_MAX, UINT32_MAX}}};
-  // The kernel answers within send(). The requested attribute comes first.
+  return send(netlink.get(), &request, sizeof(request), 0) >= 0 &&
+         recv(netlink.get(), &response, sizeof(response), MSG_DONTWAIT) == sizeof(response);
+}
+
+// Returns 0 on failure, as before Linux 5.14. No namespace has that cookie.
+uint64_t GetNamespaceCookie(const FileDescriptor& socket) {
+  uint64_t cookie = 0;
+  socklen_t size = sizeof(cookie);
+  getsockopt(socket.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size);
+  return cookie;
+}
+
+// Returns the first word of `attribute`, which `show_flag` requests, for the socket at `inode`.
+std::optional<uint32_t> QueryAttribute(const FileDescriptor& netlink, uint32_t inode,
+                                       uint32_t show_flag, uint16_t attribute) {
+  // The requested attribute comes first.
   struct {
     nlmsghdr header;
     unix_diag_msg body;
     nlattr attribute;
     uint32_t value;
   } response{};
-  if (send(netlink.get(), &request, sizeof(request), 0) < 0 ||
-      recv(netlink.get(), &response, sizeof(response), MSG_DONTWAIT) != sizeof(response) ||
+  if (!SendQuery(netlink, inode, show_flag, response) ||
       response.header.nlmsg_type != SOCK_DIAG_BY_FAMILY ||
       response.attribute.nla_type != attribute) {
     return std::nullopt;
@@ -43,13 +64,28 @@ std::optional<uint32_t> QueryAttribute(const FileDescriptor& netlink, uint32_t i
 }  // namespace
 
 std::optional<uint32_t> QueryPeerUnreadSize(const FileDescriptor& socket) {
-  const FileDescriptor netlink(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  const FileDescriptor netlink = OpenDiagnosticSocket();
   struct stat status {};
   if (!netlink.is_open() || fstat(socket.get(), &status) != 0) return std::nullopt;
   const std::optional<uint32_t> peer_inode =
       QueryAttribute(netlink, status.st_ino, UDIAG_SHOW_PEER, UNIX_DIAG_PEER);
   if (!peer_inode) return std::nullopt;
   return QueryAttribute(netlink, *peer_inode, UDIAG_SHOW_RQLEN, UNIX_DIAG_RQLEN);
+}
+
+bool IsPeerVisible(const FileDescriptor& socket) {
+  const FileDescriptor netlink = OpenDiagnosticSocket();
+  // An accepted socket belongs to the namespace from which its peer has connected.
+  const uint64_t cookie = GetNamespaceCookie(socket);
+  if (cookie == 0) return QueryPeerUnreadSize(socket).has_value();
+  if (cookie != GetNamespaceCookie(netlink)) return false;
+  // The kernel refuses inode 0 at once, and with ENOENT if it lacks CONFIG_UNIX_DIAG.
+  struct {
+    nlmsghdr header;
+    int error;
+  } response{};
+  return SendQuery(netlink, /*inode=*/0, /*show_flag=*/0, response) &&
+         response.header.nlmsg_type == NLMSG_ERROR && response.error == -EINVAL;
 }
 
 std::optional<uint32_t> QueryUnfinishedWriteSize(const FileDescriptor& socket) {

@@ -14,6 +14,10 @@ namespace suvi {
 // peer connected from another network namespace, or if no descriptor is free.
 std::optional<uint32_t> QueryPeerUnreadSize(const FileDescriptor& socket);
 
+// Whether QueryPeerUnreadSize can find the peer of the accepted `socket`. Unlike that, it does not
+// make the kernel walk all Unix sockets of the network namespace.
+bool IsPeerVisible(const FileDescriptor& socket);
+
 // Returns the memory of the writes to `socket` that its peer has not read to their end (SIOCOUTQ).
 std::optional<uint32_t> QueryUnfinishedWriteSize(const FileDescriptor& socket);
 

@@ -149,7 +149,7 @@ void StreamHostPort::InheritConnections(HostIoState& state) {
   if (connections_.empty()) return;
   commits.output_entry_id.Set(connections_.back().entry.id());
   is_connected_ = !IsClosed(connections_.back().socket);
-  is_peer_visible_ = is_connected_ && QueryPeerUnreadSize(connections_.back().socket).has_value();
+  is_peer_visible_ = is_connected_ && IsPeerVisible(connections_.back().socket);
 }
 
 void StreamHostPort::AddConnection(Input& input, FileDescriptor socket, uint64_t inherited_id) {
@@ -291,7 +291,7 @@ void StreamHostPort::AcceptMainConnection(FileDescriptor socket) {
   AddConnection(inputs_.front(), std::move(socket), /*inherited_id=*/0);
   if (connections_.size() > 1) FinishOutput(connections_[connections_.size() - 2]);
   commits.output_entry_id.Set(connections_.back().entry.id());
-  is_peer_visible_ = QueryPeerUnreadSize(connections_.back().socket).has_value();
+  is_peer_visible_ = IsPeerVisible(connections_.back().socket);
   ++accept_count_;
   is_connected_ = true;
   is_output_blocked_ = false;
