@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Runs a swing of 32 million flows with uneven racks on the large preset, under continual faults.
 
-Each minute has ten link flaps, and one restart or pause of a switch. One link always loses 2%. A
-plane dies in the middle of the first peak, and stays dead. The default needs 32 cores, 12 GB of
-disk space and about 5 minutes. With --pods it runs a slice of that shape; two pods for each core
-give the same load per core.
+Each minute has ten link flaps, and one restart or pause of a switch; the first is a restart of the
+busiest ToR, at its peak. One link always loses 2%. A plane dies in the middle of the first peak,
+and stays dead. The default needs 32 cores, 8 GB of disk space and about 5 minutes. With --pods it
+runs a slice of that shape.
 
 Prints one JSON object. The exit status is 1 unless all flows complete and all five promises pass.
 
@@ -14,12 +14,15 @@ peak_memory_gb  the greatest rise of the whole machine's used memory, so nothing
 
 import argparse
 import contextlib
+import csv
 import json
 import random
 import signal
+import subprocess
 import sys
 import tempfile
 import threading
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -28,6 +31,8 @@ from reference_fabric import Figures, ReferenceFabric
 
 POD_COUNT = 64
 TORS_PER_POD = 32
+HOSTS_PER_RACK = 16
+HOSTS_PER_POD = HOSTS_PER_RACK * TORS_PER_POD
 PLANE_COUNT = 16
 SPINES_PER_PLANE = 16
 DEAD_PLANE = 1
@@ -41,7 +46,19 @@ SUMMARY_KEYS = ("duration_s", "flows", "packets", "promises", "cpu_limited", "fa
                 "violations")
 
 
-def draw_faults(options: argparse.Namespace) -> list[Fault]:
+def find_busiest_tor(flow_path: Path) -> str:
+    """Reads only the last phase, which ends the file."""
+    lines = subprocess.check_output(["tail", "-n", str(POD_COUNT * HOSTS_PER_POD), flow_path],
+                                    text=True).splitlines()
+    rack_bytes: Counter[int] = Counter()
+    for flow in csv.DictReader(lines, ["flow_id", "start_s", "src_host", "dst_host", "size_bytes",
+                                       "rate_bps", "packet_bytes", "job"]):
+        if flow["job"] == "plateau":
+            rack_bytes[int(flow["src_host"]) // HOSTS_PER_RACK] += int(flow["size_bytes"])
+    return "tor-{}-{}".format(*divmod(rack_bytes.most_common(1)[0][0], TORS_PER_POD))
+
+
+def draw_faults(options: argparse.Namespace, busiest_tor: str) -> list[Fault]:
     generator = random.Random(options.seed)
     live_planes = [plane for plane in range(PLANE_COUNT) if plane != DEAD_PLANE]
 
@@ -66,7 +83,8 @@ def draw_faults(options: argparse.Namespace) -> list[Fault]:
         minute, index_in_minute = divmod(index, FLAPS_PER_MINUTE)
         if index_in_minute == FLAPS_PER_MINUTE // 2:
             actions = ("pause", "resume") if minute % 2 else ("kill", "restart")
-            faults += draw_outage(begin_s, actions, draw_path()[minute % len(path)])
+            path = [busiest_tor, *draw_path()[1:]]
+            faults += draw_outage(begin_s, actions, path[minute % len(path)])
     return sorted(faults)
 
 
@@ -102,10 +120,11 @@ def measure_swing(fabric: ReferenceFabric) -> Figures:
         "swing", f"--duration={options.duration_s}s", f"--plateau={options.plateau_s}s",
         f"--period={get_phase_s(options)}s", f"--skew={options.skew}",
         f"--open-flows={options.open_flows * options.pods // POD_COUNT}")}
+    busiest_tor = find_busiest_tor(fabric.directory / "flows.csv")
     fault_path = fabric.directory / "faults.csv"
     fault_path.write_text("at_s,action,target,value\n" + "".join(
         f"{at_s:.3f},{action},{target},{value}\n"
-        for at_s, action, target, value in draw_faults(options)))
+        for at_s, action, target, value in draw_faults(options, busiest_tor)))
     figures: Figures = {}
     with record_peak_memory(figures), fabric.start(
             f"probe_period={options.probe_period_s}s",
