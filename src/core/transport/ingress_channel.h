@@ -257,6 +257,7 @@ class IngressChannel {
   void RecordRoute(RouteStatus route);
   void RequestAckIfAllowed();
   void HoldOverduePackets();
+  void HoldPacketsBehindLoss();
   void CheckDestination();
   void RecordOutage(RouteStatus route);
   void GiveUpSentPackets(LossReason reason);

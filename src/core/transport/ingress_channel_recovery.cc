@@ -76,6 +76,7 @@ void IngressChannel::HandleAck(const Ack& ack) {
     is_request_deferred_ &= !unreceived_.empty();
   }
   MarkDiscardedPackets(ack, echoed_send_time);
+  if (context_.overload.is_fabric_overloaded()) HoldPacketsBehindLoss();
   DetectLosses();
 }
 
@@ -183,6 +184,22 @@ void IngressChannel::MarkDiscardedPackets(const Ack& ack, TimePoint echoed_send_
     if (is_discarded(packet)) SetSendState(packet, SendState::kLost);
     if (packet.send_state != SendState::kReceived) unreceived_.PushBack(&packet);
   });
+}
+
+// Packets that have arrived behind an overdue copy cost the fabric nothing more. If they counted
+// against their ports' limits, each loss would stop those ports, and so lower the limits.
+void IngressChannel::HoldPacketsBehindLoss() {
+  if (unreceived_.empty() || unreceived_.front() != sent_.front()) return;
+  const Packet& oldest = *sent_.front();
+  if (!oldest.is_retransmitted &&
+      context_.now - oldest.state_time <= class_path_.delay.round_trip())
+    return;
+  const size_t received_count = sent_.size() - unreceived_.size();
+  for (size_t port = 0; port < accounts_.size(); ++port) {
+    Account& account = accounts_[port];
+    ledger_.Hold(port, traffic_class_, account, /*is_stalled=*/false,
+                 account.size * received_count / (sent_.size() + queue_.size()));
+  }
 }
 
 void IngressChannel::SetSendState(Packet& packet, SendState state) {
