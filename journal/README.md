@@ -89,6 +89,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [overload-service-limits.md](overload-service-limits.md) | Windows, requests and admission that follow what the fabric serves |
 | [time-breakdown.md](time-breakdown.md) | Where the main job's time goes, beside its limit |
 | [overload-stragglers.md](overload-stragglers.md) | A step's last flows under a shortage of CPU time |
+| [physical-limits.md](physical-limits.md) | Known issues that no design removes |
 | [link-scheduler.md](link-scheduler.md) | One scheduler for each link |
 | [classes-at-the-edge.md](classes-at-the-edge.md) | Classes in admission, in the channels and at the host port |
 | [fragments-across-classes.md](fragments-across-classes.md) | Keeping datagrams reassemblable while classes pass each other |

@@ -34,6 +34,23 @@ On 32 real cores the long tail fell from 1.0, 0.3 and 1.2 s to 0.3, 0.4 and 0.4;
 
 **Cost:** of 64 seeds of the campaign's `overload` variant, 9 fail instead of 7. The two new ones take one or two healthy links down, with about the same goodput; one has the same resent share as before.
 
+## Losses make the remaining stragglers
+
+The test of this entry passed with some seeds and commits, and failed with others: over 16 seeds, the last flow took up to 1.35 times the median. Wrong guesses, each tried: a larger additive term for the ports (no change),
+windows that collapse after a loss (they did not), and ToRs that get fewer batches (all got 25 a second; reading further ahead made the step 8% longer).
+
+A trace of every record showed that each late rack had retransmitted. The simulator's sockets hold one period of their link, like those of a stock kernel, and overflow when a batch takes two. With five periods, as the daemon requests,
+the last flow is within 3% of the median. A loss then cost three round trips, during which its port stood still, and one link lost copies for the whole step:
+
+| Simulated, 16 seeds; the median flow takes 1.85 s | Last flow, mean | Worst ratio to the median |
+|---|---|---|
+| Before | 2.23 s | 1.35 |
+| **All four changes** | 2.08 | 1.20 |
+| Without: a link whose receiver's socket overflows counts as full | 2.16 | 1.24 |
+| Without: a copy that is overtaken by 5 P is lost at once | 2.14 | 1.23 |
+| Without: packets that have arrived behind a lost one leave their port's limit | 2.16 | 1.31 |
+| Without: a request waits for the longer of the round trip and 5 P, not for their sum | 2.17 | 1.27 |
+
 ## Idle cores at the end of an overload
 
 Two of 48 `overload` seeds reached only 74 and 78% of the best goodput, with as much of the CPU time. The guess was that the limits were too tight, but they never applied. Each host received at the same rate, whether two flows went to it or seven:
@@ -45,4 +62,5 @@ That the windows and timers which followed the probe period made the tail. It st
 
 ## Limit
 
-A ToR with a TAP port has no limit on that port, so it keeps its rack windows, and their stragglers.
+A ToR with a TAP port has no limit on that port, so it keeps its rack windows, and their stragglers. Dropping the windows there too was simulated with ports that count as TAP ports, on four pods at eight times one core's capacity:
+15% were resent instead of 8%, and the step took 11.4 s instead of 8.9.

@@ -1,4 +1,6 @@
 // What an ingress ToR sends, accepts and computes for a rack that is late or silent.
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "core/transport/test_tors.h"
@@ -78,6 +80,28 @@ TEST(LateRackTest, FlightFollowsTheServiceAtFourTimesItsRate) {
     EXPECT_GT(tors.GetConfirmedCount() - old_count, 0.95 * 100 * kStepsPerPeriod * kServiceRate);
     EXPECT_EQ(tors.ingress.counters->retransmitted.Get(), 0);
   }
+}
+
+// On shared cores a round trip mostly waits for others' packets, so it does not follow the window.
+// Without `are_ports_limited`, as on a ToR with a TAP port, the later rack loses its share.
+TEST(KnownIssueTest, SlightlyLaterRackKeepsItsShareOfAnOverloadedFabric) {
+  const Duration target = std::chrono::milliseconds(100);
+  const auto measure_flight = [&](double round_trip_factor) {
+    const Duration round_trip = FromSeconds(round_trip_factor * ToSeconds(target));
+    RackWindow::Common common;
+    RackWindow window(common);
+    TimePoint now;
+    uint32_t count = 0;
+    for (int round = 0; round < 10; ++round, now += round_trip) {
+      for (count = 0; count < 100 && window.HasCapacity(now, target); ++count)
+        window.RecordSent(now);
+      for (uint32_t index = 0; index < count; ++index) window.RecordLeftFabric();
+      window.RecordReport(count, /*is_marked=*/true, round_trip, target, now + round_trip);
+    }
+    return count;
+  };
+  const uint32_t later_flight = measure_flight(1.3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(2 * later_flight, measure_flight(1)), "later_flight");
 }
 
 TEST(LateRackTest, ChannelsTakeEqualTurnsInTheWindow) {
