@@ -195,11 +195,10 @@ void IngressChannel::HoldPacketsBehindLoss() {
       context_.now - oldest.state_time <= class_path_.delay.round_trip())
     return;
   const size_t received_count = sent_.size() - unreceived_.size();
-  for (size_t port = 0; port < accounts_.size(); ++port) {
-    Account& account = accounts_[port];
+  accounts_.ForEach([&](HostPortIndex port, Account& account) {
     ledger_.Hold(port, traffic_class_, account, /*is_stalled=*/false,
                  account.size * received_count / (sent_.size() + queue_.size()));
-  }
+  });
 }
 
 void IngressChannel::SetSendState(Packet& packet, SendState state) {
