@@ -72,7 +72,7 @@ Real processes on 4 cores of a machine with a load average near 50.
 | `bench/real_hosts/debian_guest` | Debian 12 gets both addresses, both routes and the MTU. It echoes 100 MiB on each through five ToR kills, and no frame is refused |
 | One TCP stream between namespaces, limited by CPU time, alternating | IPv4 4.58, 4.18 and 4.17 Gbit/s; IPv6 4.27, 3.83 and 3.96 |
 | `netns add` of 8 hosts | 0.19 s without `network6`, 0.22 s with it |
-| Four rails against one, on IPv4 | 3.68 times |
+| Four rails against one, on IPv4 | 3.68, 3.34, 3.56, 3.68 and 3.56 times, the last three alternating with 3.90, 3.59 and 3.76 for commit af4bbbe3 |
 | The independent check, with every second flow on IPv6 | All 43 scenarios but those of a whole pod pass, with 3 s of faults each |
 | Fuzzing under ASan and UBSan | 2 million inputs for the parsers, 30,000 for a ToR and 40,000 topology files; no finding |
 | Linux 6.1, emulated | The steering tests and six tests with real hosts pass |
