@@ -22,6 +22,15 @@ constexpr uint8_t kDeferrableFlag = 0x80;
 // The least that the kernel charges to a receive buffer for one datagram.
 constexpr size_t kMinDatagramCharge = 512;
 
+bool IsDirectLink(Endpoint endpoint, Endpoint neighbor) {
+  return IsLoopback(endpoint.address) && neighbor.address == endpoint.address;
+}
+
+// 127.128.0.1 for 127.0.0.1.
+Endpoint GetDirectEndpoint(Endpoint endpoint) {
+  return {endpoint.address ^ 0x800000, endpoint.port};
+}
+
 FileDescriptor OpenUdpSocket(int buffer_size, bool use_offload) {
   FileDescriptor udp_socket(
       CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
@@ -74,6 +83,27 @@ void SteerByPortIndex(const FileDescriptor& udp_socket, uint32_t socket_count,
                   sock_fprog{.len = instructions.size(), .filter = instructions.data()});
 }
 
+// The same for the sockets of direct links: `port index % socket_count`.
+void SteerDirectLinks(const FileDescriptor& udp_socket, uint32_t socket_count) {
+  auto instructions = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kPortIndexOffset),
+      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, socket_count),
+      BPF_STMT(BPF_RET | BPF_A, 0),
+  });
+  SetSocketOption(udp_socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF,
+                  sock_fprog{.len = instructions.size(), .filter = instructions.data()});
+}
+
+// The group's first socket is bound without SO_REUSEPORT, so that an endpoint in use is an error.
+FileDescriptor OpenGroupMember(const FileDescriptor& first_socket, Endpoint endpoint,
+                               int buffer_size, bool use_offload) {
+  FileDescriptor udp_socket = OpenUdpSocket(buffer_size, use_offload);
+  SetSocketOption(first_socket, SOL_SOCKET, SO_REUSEPORT, 1);
+  SetSocketOption(udp_socket, SOL_SOCKET, SO_REUSEPORT, 1);
+  BindUdpSocket(udp_socket, endpoint);
+  return udp_socket;
+}
+
 bool HasRemoteNeighbor(const SwitchConfig& config) {
   for (size_t port = 0; port < config.ports.size(); ++port) {
     if (config.IsRemote(port)) return true;
@@ -115,14 +145,22 @@ ReceiveMetadata ParseControlMessages(msghdr& message) {
   return metadata;
 }
 
-// Returns a copy in `buffer` of the one datagram of `batch`, with kDeferrableFlag unless it is a
-// hello, which other wire versions must be able to read.
+// Whether `batch` is one datagram of up to `max_size` bytes that can take kDeferrableFlag. Other
+// wire versions must be able to read a hello.
+bool IsRoutineProbe(const DatagramBatch& batch, size_t max_size) {
+  if (!batch.is_deferrable || batch.size > std::min(max_size, batch.datagram_size)) return false;
+  const iovec& header = batch.pieces.front();
+  return batch.size > kPortIndexOffset &&
+         !IsHello({static_cast<const uint8_t*>(header.iov_base), header.iov_len});
+}
+
+// Returns a copy in `buffer` of the one datagram of `batch`, with kDeferrableFlag.
 iovec CopyAndMarkProbe(const DatagramBatch& batch, MutableBytes buffer) {
   uint8_t* end = buffer.data();
   for (const iovec& piece : batch.pieces) {
     end = std::copy_n(static_cast<const uint8_t*>(piece.iov_base), piece.iov_len, end);
   }
-  if (!IsHello(buffer)) buffer[kPortIndexOffset] |= kDeferrableFlag;
+  buffer[kPortIndexOffset] |= kDeferrableFlag;
   return {buffer.data(), batch.size};
 }
 
@@ -213,7 +251,6 @@ void LinkSockets::OpenSockets(int max_buffer_size) {
   const int buffer_size =
       static_cast<int>(std::min<double>(std::max(required_size, 4e6), max_buffer_size));
 
-  // The first socket is bound without SO_REUSEPORT, so that an endpoint in use is an error.
   sockets_.push_back({OpenUdpSocket(buffer_size, config_.settings.udp_offload)});
   BindUdpSocket(sockets_[0].descriptor, config_.endpoint);
   const size_t granted_size = GetReceiveBufferSize(sockets_[0].descriptor);
@@ -223,19 +260,38 @@ void LinkSockets::OpenSockets(int max_buffer_size) {
   receive_socket_count_ =
       static_cast<size_t>(std::clamp(std::ceil(charged_size / static_cast<double>(granted_size)),
                                      1.0, static_cast<double>(port_count)));
-  const size_t count = HasRemoteNeighbor(config_) ? port_count : receive_socket_count_;
-  SetSocketOption(sockets_[0].descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
+  const bool has_remote_neighbor = HasRemoteNeighbor(config_);
+  if (std::ranges::any_of(config_.ports, [&](const PortConfig& port) {
+        return IsDirectLink(config_.endpoint, port.neighbor_endpoint);
+      })) {
+    OpenDirectSockets(receive_socket_count_, buffer_size);
+    if (!has_remote_neighbor) receive_socket_count_ = 1;
+  }
+  const size_t count = has_remote_neighbor ? port_count : receive_socket_count_;
   const auto add_to_group = [&] {
-    FileDescriptor udp_socket = OpenUdpSocket(buffer_size, config_.settings.udp_offload);
-    SetSocketOption(udp_socket, SOL_SOCKET, SO_REUSEPORT, 1);
-    BindUdpSocket(udp_socket, config_.endpoint);
-    return udp_socket;
+    return OpenGroupMember(sockets_[0].descriptor, config_.endpoint, buffer_size,
+                           config_.settings.udp_offload);
   };
   while (sockets_.size() < 1 + count) sockets_.push_back({add_to_group()});
   // Until the last socket is bound, the kernel spreads heartbeats over the others, which only
   // loses them. In the other order, the heartbeats' socket could take records.
   SteerByPortIndex(sockets_[0].descriptor, receive_socket_count_, sockets_.size());
   heartbeat_socket_ = add_to_group();
+  for (Socket& socket : std::span(sockets_).first(1 + receive_socket_count_))
+    receive_sockets_.push_back(&socket);
+  for (Socket& socket : direct_sockets_) receive_sockets_.push_back(&socket);
+}
+
+void LinkSockets::OpenDirectSockets(size_t count, int buffer_size) {
+  const Endpoint endpoint = GetDirectEndpoint(config_.endpoint);
+  const bool use_offload = config_.settings.udp_offload;
+  direct_sockets_.push_back({OpenUdpSocket(buffer_size, use_offload)});
+  BindUdpSocket(direct_sockets_[0].descriptor, endpoint);
+  while (direct_sockets_.size() < count) {
+    direct_sockets_.push_back(
+        {OpenGroupMember(direct_sockets_[0].descriptor, endpoint, buffer_size, use_offload)});
+  }
+  if (count > 1) SteerDirectLinks(direct_sockets_[0].descriptor, count);
 }
 
 msghdr LinkSockets::MakeReceiveMessage(ReceiveSlot& slot) {
@@ -249,14 +305,14 @@ msghdr LinkSockets::MakeReceiveMessage(ReceiveSlot& slot) {
 
 void LinkSockets::AddToPoll(PollSet& poll_set) {
   poll_set.AddDeferrable(sockets_[0].descriptor, sockets_[0].events);
-  for (Socket& socket : std::span(sockets_).subspan(1, receive_socket_count_)) {
-    poll_set.Add(socket.descriptor, POLLIN, socket.events);
+  for (Socket* socket : std::span(receive_sockets_).subspan(1)) {
+    poll_set.Add(socket->descriptor, POLLIN, socket->events);
   }
 }
 
 bool LinkSockets::HasInput() const {
-  return std::any_of(sockets_.begin(), sockets_.end(),
-                     [](const Socket& socket) { return socket.events != 0; });
+  return std::ranges::any_of(receive_sockets_,
+                             [](const Socket* socket) { return socket->events != 0; });
 }
 
 void LinkSockets::ReceiveDatagrams(TimePoint now, ReceiveArena& arena,
@@ -267,9 +323,9 @@ void LinkSockets::ReceiveDatagrams(TimePoint now, ReceiveArena& arena,
   const Duration unix_now = get_unix_time_() - elapsed;
   // The sockets take turns, so that records of one age arrive together.
   for (size_t call = 0; call < max_receive_call_count_ && HasInput(); ++call) {
-    for (Socket& socket : std::span(sockets_).first(1 + receive_socket_count_)) {
-      if (socket.events != 0 && !ReadSocket(socket, now, unix_now, arena, handler, on_progress))
-        socket.events = 0;
+    for (Socket* socket : receive_sockets_) {
+      if (socket->events != 0 && !ReadSocket(*socket, now, unix_now, arena, handler, on_progress))
+        socket->events = 0;
     }
   }
   previous_receive_time_ = now;
@@ -394,7 +450,7 @@ void LinkSockets::SendHeartbeats(PortIndex port, Bytes datagrams) {
   for (size_t index = 0; index < count; ++index) {
     pieces.at(index) = {const_cast<uint8_t*>(&datagrams[index * kHeartbeatSize]), kHeartbeatSize};
   }
-  const int udp_socket = sockets_[1 + port % socket_count()].descriptor.get();
+  const int udp_socket = GetSendSocket(port).get();
   sockaddr_in destination = ToSocketAddress(GetNeighborEndpoint(port));
   const iovec whole{pieces[0].iov_base, datagrams.size()};
   if (count == 1 || !config_.settings.udp_offload ||
@@ -416,13 +472,14 @@ void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch, bool
     return ignored_datagrams_[IgnoreReason::kSendRefused].Add(batch.GetDatagramCount());
   }
   const int flags = is_link_up ? MSG_CONFIRM : 0;
-  const FileDescriptor& descriptor = sockets_[1 + port % socket_count()].descriptor;
+  const FileDescriptor& descriptor = GetSendSocket(port);
   const int udp_socket = descriptor.get();
-  sockaddr_in destination = ToSocketAddress(GetNeighborEndpoint(port));
+  const bool is_probe = IsRoutineProbe(batch, probe_buffer_.size());
+  const Endpoint neighbor = GetNeighborEndpoint(port);
+  const bool is_direct = !is_probe && IsDirectLink(config_.endpoint, neighbor);
+  sockaddr_in destination = ToSocketAddress(is_direct ? GetDirectEndpoint(neighbor) : neighbor);
   std::optional<size_t> sent_count;
   if (batch.size <= batch.datagram_size) {
-    const bool is_probe =
-        batch.is_deferrable && batch.size <= probe_buffer_.size() && batch.size > kPortIndexOffset;
     const iovec probe = is_probe ? CopyAndMarkProbe(batch, probe_buffer_) : iovec{};
     const msghdr message = MakeMessage(destination, is_probe ? std::span(&probe, 1) : batch.pieces);
     if (sendmsg(udp_socket, &message, flags) >= 0) return;

@@ -31,6 +31,11 @@ namespace suvi {
 // switch can wait for packets without waking up for each probe. The top bit of the port index marks
 // them between the two ends' sockets. The last one receives the heartbeats, which so never wait
 // behind data.
+//
+// The group's program costs the sender a tenth of a datagram's CPU time; see
+// journal/kernel-time.md. So the other datagrams of a *direct* link, whose ends have one loopback
+// address, go to the same UDP port of a second loopback address. That needs no group if one socket
+// suffices.
 class LinkSockets {
  public:
   using DatagramHandler = std::function<void(PortIndex, Bytes, TimePoint arrival_time)>;
@@ -47,8 +52,10 @@ class LinkSockets {
   LinkSockets(const LinkSockets&) = delete;
   LinkSockets& operator=(const LinkSockets&) = delete;
 
-  // Without the probe socket.
-  [[nodiscard]] size_t socket_count() const { return sockets_.size() - 1; }
+  // Those that receive records.
+  [[nodiscard]] size_t socket_count() const {
+    return direct_sockets_.empty() ? receive_socket_count_ : direct_sockets_.size();
+  }
 
   void SetStrayHelloHandler(StrayHelloHandler handler) {
     stray_hello_handler_ = std::move(handler);
@@ -94,6 +101,10 @@ class LinkSockets {
   };
 
   void OpenSockets(int max_buffer_size);
+  void OpenDirectSockets(size_t count, int buffer_size);
+  [[nodiscard]] const FileDescriptor& GetSendSocket(PortIndex port) const {
+    return sockets_[1 + port % (sockets_.size() - 1)].descriptor;
+  }
   static msghdr MakeReceiveMessage(ReceiveSlot& slot);
   // Makes one receive call. Returns true if more datagrams from before `now` may be waiting.
   bool ReadSocket(Socket& socket, TimePoint now, Duration unix_now, ReceiveArena& arena,
@@ -119,6 +130,9 @@ class LinkSockets {
   std::mutex carrier_mutex_;
   // The first is the probe socket, and the next receive_socket_count_ also receive.
   std::vector<Socket> sockets_;
+  std::vector<Socket> direct_sockets_;
+  // Those of both that receive, in that order.
+  std::vector<Socket*> receive_sockets_;
   FileDescriptor heartbeat_socket_;
   TimePoint heartbeat_receive_time_ = GetMonotonicTime();
   size_t receive_socket_count_ = 1;

@@ -164,6 +164,25 @@ TEST(LinkSocketsTest, DeferrableDatagramsEndNoWait) {
   }
 }
 
+TEST(LinkSocketsTest, ReceivesFromDirectAndRemoteLinksTogether) {
+  SwitchConfig remote_config = TestSwitch::MakeConfig(2, 1, true);
+  remote_config.endpoint.address ^= 0x400000;
+  SwitchConfig config = TestSwitch::MakeConfig(1, 0, true);
+  config.ports[2].neighbor_endpoint = remote_config.endpoint;
+  TestSwitch direct_sender(0, 1, true);
+  TestSwitch remote_sender(remote_config);
+  TestSwitch receiver(config);
+  DatagramsByPort expected;
+  for (size_t number = 1; number <= 5; ++number) {
+    for (const auto& [port, sender] :
+         {std::pair(1, &direct_sender), std::pair(2, &remote_sender)}) {
+      expected[port].push_back(MakeDatagram(port, 5000, number));
+      sender->Send(port, {expected[port].back()});
+    }
+  }
+  EXPECT_TRUE(receiver.Receive() == expected);
+}
+
 TEST(LinkSocketsTest, HoldsMoreThanOneStockReceiveBuffer) {
   TestSwitch sender(0, 1, true);
   TestSwitch receiver(1, 0, true);
