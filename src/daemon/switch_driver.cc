@@ -198,6 +198,7 @@ SwitchDriver::WakeUp SwitchDriver::WaitForBatch(TimePoint deadline) {
       wait_until(deadline,
                  [&] { poll_set_.Wait(deadline - wake_up.time, /*include_deferrable=*/false); });
     }
+    for (HostAttachment& host : hosts_) host.port->PreparePoll(wake_up.time);
     // The poll follows the reading of the clock, so that a stall between the two cannot hide
     // datagrams from a batch that then judges its neighbors by the later time.
     working_set_.Load();

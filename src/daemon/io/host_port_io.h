@@ -24,8 +24,8 @@ inline size_t CountPrefixedPackets(std::span<const iovec> frames) {
   return count;
 }
 
-// The I/O of one host port. Each batch calls AddToPoll, polls, and calls BeginBatch before it reads
-// or writes. No call blocks.
+// The I/O of one host port. Each batch calls AddToPoll, may wait, calls PreparePoll, polls, and
+// calls BeginBatch before it reads or writes. No call blocks.
 class HostPortIo {
  public:
   virtual ~HostPortIo() = default;
@@ -34,6 +34,8 @@ class HostPortIo {
   virtual void AddToPoll(PollSet& poll_set, ClassSet readable_classes) = 0;
   // Adds what each batch touches.
   virtual void AddToWorkingSet(WorkingSet& /*working_set*/) const {}
+  // Takes the samples that only the poll's result can validate.
+  virtual void PreparePoll(TimePoint /*now*/) {}
   virtual void BeginBatch(TimePoint now) = 0;
 
   [[nodiscard]] virtual bool is_tap() const = 0;

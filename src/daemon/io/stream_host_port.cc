@@ -247,6 +247,12 @@ void StreamHostPort::AddToWorkingSet(WorkingSet& working_set) const {
   working_set.Add(storage_.port_commits().unread_packet_count);
 }
 
+void StreamHostPort::PreparePoll(TimePoint now) {
+  if (!is_connected_ || now < next_unread_check_time_) return;
+  next_unread_check_time_ = now + kUnreadCheckInterval;
+  unread_sample_ = connections_.back().unread_packets.SampleSocket(connections_.back().socket);
+}
+
 void StreamHostPort::BeginBatch(TimePoint now) {
   for (Input& input : inputs_) {
     const bool is_empty = input.is_polled && (input.connections.front().events & ~POLLOUT) == 0;
@@ -259,9 +265,8 @@ void StreamHostPort::BeginBatch(TimePoint now) {
     // A close with unread data sets ECONNRESET.
     has_read_to_end_ = (events & (POLLHUP | POLLERR)) == POLLHUP;
   }
-  if (is_connected_ && now >= next_unread_check_time_) {
-    next_unread_check_time_ = now + kUnreadCheckInterval;
-    connections_.back().unread_packets.RemoveReadWrites(connections_.back().socket);
+  if (const auto sample = std::exchange(unread_sample_, std::nullopt); sample && is_connected_) {
+    connections_.back().unread_packets.RemoveReadWrites(*sample);
     StoreUnreadCount();
   }
   if (listener_status_.may_have_connection) AcceptConnections(now);

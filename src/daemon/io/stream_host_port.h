@@ -36,6 +36,7 @@ class StreamHostPort final : public HostPortIo {
 
   void AddToPoll(PollSet& poll_set, ClassSet readable_classes) override;
   void AddToWorkingSet(WorkingSet& working_set) const override;
+  void PreparePoll(TimePoint now) override;
   void BeginBatch(TimePoint now) override;
   [[nodiscard]] bool is_tap() const override { return false; }
   [[nodiscard]] uint64_t connection_id() const override {
@@ -160,6 +161,8 @@ class StreamHostPort final : public HostPortIo {
   TimePoint next_progress_time_;
   std::optional<uint32_t> unread_size_;
   TimePoint next_unread_check_time_;
+  // From PreparePoll to BeginBatch; see UnreadPacketLog::SampleSocket.
+  std::optional<uint32_t> unread_sample_;
 };
 
 }  // namespace suvi

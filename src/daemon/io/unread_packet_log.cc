@@ -33,12 +33,18 @@ void UnreadPacketLog::RecordWrite(std::span<const iovec> frames, size_t written_
 }
 
 void UnreadPacketLog::RemoveReadWrites(const FileDescriptor& socket) {
-  if (writes_.empty()) return;
-  const std::optional<uint32_t> unread_size = QueryUnfinishedWriteSize(socket);
-  // A peer that closes sets the error before it frees what it has not read.
+  const std::optional<uint32_t> sample = SampleSocket(socket);
   pollfd entry{.fd = socket.get()};
-  if (!unread_size || poll(&entry, 1, 0) < 0 || (entry.revents & POLLERR) != 0) return;
-  while (!writes_.empty() && memory_size_ - writes_.front().memory_size >= *unread_size) {
+  if (sample && poll(&entry, 1, 0) >= 0 && (entry.revents & POLLERR) == 0)
+    RemoveReadWrites(*sample);
+}
+
+std::optional<uint32_t> UnreadPacketLog::SampleSocket(const FileDescriptor& socket) const {
+  return writes_.empty() ? std::nullopt : QueryUnfinishedWriteSize(socket);
+}
+
+void UnreadPacketLog::RemoveReadWrites(uint32_t sample) {
+  while (!writes_.empty() && memory_size_ - writes_.front().memory_size >= sample) {
     memory_size_ -= writes_.front().memory_size;
     packet_count_ -= writes_.front().packet_count;
     writes_.pop_front();

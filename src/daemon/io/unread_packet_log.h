@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 
 #include "base/file_descriptor.h"
@@ -23,6 +24,10 @@ class UnreadPacketLog {
   void RecordWrite(std::span<const iovec> frames, size_t written_size);
   // Forgets the writes that the peer of `socket` has certainly read.
   void RemoveReadWrites(const FileDescriptor& socket);
+  // The same in two steps, between which a poll of the socket must show no POLLERR: a peer that
+  // closes sets the error before it frees what it has not read. No write may lie between them.
+  [[nodiscard]] std::optional<uint32_t> SampleSocket(const FileDescriptor& socket) const;
+  void RemoveReadWrites(uint32_t sample);
   void AddToWorkingSet(WorkingSet& working_set) const {
     if (!writes_.empty()) working_set.Add(writes_.front());
   }

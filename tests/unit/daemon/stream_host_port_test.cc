@@ -24,6 +24,7 @@ class StreamHostPortTest : public testing::Test {
   bool BeginBatch(bool can_read) {
     PollSet poll_set;
     port.AddToPoll(poll_set, can_read ? kAllClasses : 0);
+    port.PreparePoll({});
     const bool has_event = poll_set.Wait(Duration::zero());
     port.BeginBatch({});
     return has_event;
