@@ -26,9 +26,10 @@ bool IsDirectLink(Endpoint endpoint, Endpoint neighbor) {
   return IsLoopback(endpoint.address) && neighbor.address == endpoint.address;
 }
 
-// 127.128.0.1 for 127.0.0.1.
+// 127.165.195.127 for 127.0.0.1. The mask is irregular, so that no two addresses of a numbering
+// plan differ by it.
 Endpoint GetDirectEndpoint(Endpoint endpoint) {
-  return {endpoint.address ^ 0x800000, endpoint.port};
+  return {endpoint.address ^ 0xa5c37e, endpoint.port};
 }
 
 FileDescriptor OpenUdpSocket(int buffer_size, bool use_offload) {
