@@ -100,6 +100,7 @@ TrafficOptions HostRunner::MakeTrafficOptions(const Fabric& fabric, uint64_t run
   TrafficOptions options{.run_id = run_id,
                          .local_machine = get_machine(fabric.local_switches().front()),
                          .lead_batch_count = GetLeadBatchCount(topology),
+                         .turn_packet_count = ResolveMaxRunPacketCount(topology),
                          .last_repair_time = last_repair_time,
                          .wake_host = [this](HostIndex host) { host_loops_[host]->Wake(); }};
   options.find_custody_status = [&fabric](RackId rack) {

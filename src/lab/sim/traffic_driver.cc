@@ -3,6 +3,7 @@
 #include "core/wire/ip_packet.h"
 #include "emulation/ideal_driver.h"
 #include "lab/workload/class_queues.h"
+#include "management/topology/resolve.h"
 
 namespace suvi {
 namespace {
@@ -12,6 +13,9 @@ TrafficOptions MakeOptions(SimulatedFabric& fabric, uint64_t run_id) {
   options.start_time = fabric.now();
   options.run_id = run_id;
   if (fabric.model().is_ideal) options.lead_size = GetIdealLeadSize(fabric.topology().settings);
+  if (!fabric.model().is_ideal) {
+    options.turn_packet_count = ResolveMaxRunPacketCount(fabric.topology());
+  }
   options.wake_host = [&fabric](HostIndex host) { fabric.WakeHost(host); };
   options.find_custody_status = [&fabric](RackId rack) {
     return &fabric.switches()[rack].shared_state().counters().custody_status;

@@ -30,6 +30,12 @@ class ClassQueues {
     waiting_ |= GetClassBit(traffic_class);
   }
 
+  // Undoes a Pop.
+  void PushFront(TrafficClass traffic_class, const T& value) {
+    queues_[traffic_class].value().push_front(value);
+    waiting_ |= GetClassBit(traffic_class);
+  }
+
   // These two require HasWaiting.
   [[nodiscard]] const T& GetFront(TrafficClass traffic_class) const {
     return queues_[traffic_class].value().front();

@@ -80,6 +80,8 @@ size_t FlowSender::WriteFrame(TrafficClass traffic_class, Duration now, MutableB
   } else if (const Duration due = record.scheduled_start + row.GetSendOffset(record.sent_packets);
              due > now) {
     (due - now < context_.query_interval ? short_timers_ : long_timers_).emplace(due, flow);
+  } else if (record.sent_packets % context_.options.turn_packet_count != 0) {
+    ready_flows_.PushFront(traffic_class, flow);
   } else {
     ready_flows_.Push(traffic_class, flow);
   }

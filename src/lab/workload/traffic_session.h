@@ -25,6 +25,8 @@ struct TrafficOptions {
   int64_t lead_batch_count = 1;
   // And at least by the transfer time of this many bytes.
   double lead_size = 0;
+  // A flow sends this many packets in its turn, so that its ToR can make a run of them.
+  uint32_t turn_packet_count = 1;
   // The last scheduled repair. Until then, a silent machine may only be cut off.
   Duration last_repair_time{};
   // Called when a dependency ends, with a host whose deadline may have moved earlier. It runs
