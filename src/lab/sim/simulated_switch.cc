@@ -437,7 +437,7 @@ ClassSet SimulatedSwitch::GetReadyClasses(HostPortIndex port,
 
 size_t SimulatedSwitch::CountNextFrames(HostPortIndex port, const StreamPipe& pipe) {
   // Runs save CPU time, which costs the network model nothing.
-  if (config_.max_run_packet_count == 1 || (model_.is_ideal && !config_.settings.max_run_packets) ||
+  if (config_.max_run_packet_count == 1 || model_.is_ideal ||
       CountRunFrames(pipe.GetVisibleContents(), 2) == 1) {
     return 1;
   }
