@@ -124,12 +124,7 @@ size_t HostPort::GetMaxRunPacketCount(IpAddress destination, TrafficClass traffi
   const size_t max_count = context_.config.max_run_packet_count;
   if (max_count == 1) return 1;
   const std::optional<HostLocation> host = context_.config.addresses.FindOwner(destination);
-  if (!host) return 1;
-  // Each link stores a whole run before the next begins, which would lengthen a small flow. A TAP
-  // host's segment is one piece already.
-  const bool is_small = !is_coalescing_ && !context_.config.settings.max_run_packets &&
-                        !ingress_.IsAccountLong(index_, {*host, traffic_class});
-  if (is_small || !ReserveRunSlot()) return 1;
+  if (!host || !ReserveRunSlot()) return 1;
   const double size = ingress_.GetWindowSize({*host, traffic_class}) / kMinRunsPerWindow;
   return static_cast<size_t>(std::clamp<double>(size / context_.limits.host_mtu, 1, max_count));
 }

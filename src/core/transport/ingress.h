@@ -41,11 +41,6 @@ class Ingress {
                     size_t packet_count = 1);
   // In bytes. It is infinite for an idle channel that has met no congestion.
   [[nodiscard]] double GetWindowSize(ChannelKey key);
-  // Account::is_long of `source_port` in the channel.
-  [[nodiscard]] bool IsAccountLong(HostPortIndex source_port, ChannelKey key) {
-    const IngressChannel* channel = GetDestination(key).channel;
-    return channel != nullptr && channel->accounts()[source_port].is_long;
-  }
   void HandleAck(RackId source_rack, const Ack& ack);
   // Optional: destroys the channels that HandleAck has left idle, while they are in the cache.
   void DestroyIdleChannels();

@@ -12,8 +12,6 @@ constexpr uint32_t kMaxQueryBackoff = 8;
 // To one destination in a query interval. Flows that wait in a backlog would otherwise multiply it.
 constexpr uint32_t kMaxQueryCount = 4;
 constexpr uint32_t kDataFramesPerRequest = 4;
-// A ToR makes no run of so few packets, so they take turns one by one.
-constexpr uint32_t kSmallFlowPacketCount = 24;
 
 }  // namespace
 
@@ -82,8 +80,7 @@ size_t FlowSender::WriteFrame(TrafficClass traffic_class, Duration now, MutableB
   } else if (const Duration due = record.scheduled_start + row.GetSendOffset(record.sent_packets);
              due > now) {
     (due - now < context_.query_interval ? short_timers_ : long_timers_).emplace(due, flow);
-  } else if (record.sent_packets > kSmallFlowPacketCount &&
-             record.sent_packets % context_.options.turn_packet_count != 0) {
+  } else if (record.sent_packets % context_.options.turn_packet_count != 0) {
     ready_flows_.PushFront(traffic_class, flow);
   } else {
     ready_flows_.Push(traffic_class, flow);
