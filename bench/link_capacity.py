@@ -7,15 +7,17 @@ load on schedule, the probes keep their period, and no promise fails.
 """
 
 import argparse
+import csv
 import json
 import subprocess
 import tempfile
 from pathlib import Path
 from typing import Any
 
-from experiment import DEFAULT_PROGRAM
+from experiment import DEFAULT_PROGRAM, compute_p99, get_completion_time
 
 HOST_COUNT = 64
+MAX_SMALL_FLOW_BYTES = 32_000
 
 
 def read_busy_seconds(process_ids: list[int]) -> float:
@@ -24,7 +26,7 @@ def read_busy_seconds(process_ids: list[int]) -> float:
 
 
 def run_workload(options: argparse.Namespace, rate: str, workload: list[str]) -> tuple[Any, float]:
-    """Return the run's summary, and the switches' CPU seconds."""
+    """Return the run's summary with `small_p99_s`, and the switches' CPU seconds."""
     def run_suvi(*arguments: object) -> str:
         result = subprocess.run([str(options.suvi), *map(str, arguments)], text=True,
                                 capture_output=True, check=False)
@@ -48,7 +50,12 @@ def run_workload(options: argparse.Namespace, rate: str, workload: list[str]) ->
             start_s = read_busy_seconds(process_ids)
             run_suvi("run", f"--flows={flows}", f"--output-dir={directory / 'out'}", run_directory)
             busy_s = read_busy_seconds(process_ids) - start_s
-            return json.loads((directory / "out/summary.json").read_text()), busy_s
+            summary = json.loads((directory / "out/summary.json").read_text())
+            with (directory / "out/flows.csv").open() as file:
+                summary["small_p99_s"] = compute_p99(
+                    get_completion_time(flow) for flow in csv.DictReader(file)
+                    if int(flow["size_bytes"]) <= MAX_SMALL_FLOW_BYTES)
+            return summary, busy_s
         finally:
             run_suvi("down", run_directory)
 
@@ -75,7 +82,8 @@ def main() -> None:
         times = summary["fct_s"]
         result = (f"{8e-3 * HOST_COUNT * options.flow_mb / times['max']:.1f}Gbit/s" if is_saturation
                   else f"on_schedule={summary['load']['achieved_share']:.3f} "
-                  f"p50={1e3 * times['p50']:.2f}ms p99={1e3 * times['p99']:.0f}ms")
+                  f"p50={1e3 * times['p50']:.2f}ms "
+                  f"small_p99={1e3 * summary['small_p99_s']:.1f}ms")
         print(rate, *options.settings, result,
               f"{1e6 * busy_s / summary['packets']['sent']:.1f}us/packet", *problems, flush=True)
 
