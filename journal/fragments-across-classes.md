@@ -24,14 +24,25 @@ Within a class nothing passes a fragment, so a class only has to receive the hos
 
 The egress stores which classes of a source have open datagrams, before it writes their first fragment. Its successor holds the others until each of those has sent a fragment.
 
+## What kills and `apply` then showed
+A model's independent client, rerun with kernel hosts that send fragments in four classes at 1.5 times the link rate, lost one to three datagrams in 10 s in four more ways:
+
+| Cause | Remedy |
+|---|---|
+| The stored fact was "sent a fragment lately", so a successor waited 2 s for classes with nothing open | The class is cleared when its last fragment is written |
+| Meanwhile two hosts of a rack each filled the grant of the class that the other's datagram needed | Held packets add to their channel's grant |
+| `apply` gave the rest of a datagram another class, or merged two classes that a TAP port had interleaved | A datagram keeps the class of its first fragment, and in a TAP port classes pass only between datagrams |
+| One datagram failed its UDP checksum, and another its reassembly. Connected sockets count their identifications separately, so two classes can overlap datagrams with the same one. That cause is inferred | A first fragment waits while another class has its identification open. This may also be the one failure that was seen earlier, with 900 sockets |
+
 ## The timeout
-An incomplete datagram holds only its own source's packets in other classes, from the 41st fragment on. The wait ends after 500 ms, but 100 to 250 probe periods, without a fragment of its class. The campaign's lone fragments showed three wrong guesses:
+An incomplete datagram holds only its own source's packets in other classes, from the 41st fragment on. The wait ends after 500 ms, but 100 to 250 probe periods, without a fragment of its class. The campaign's lone fragments showed four wrong guesses:
 
 | Guess | Result |
 |---|---|
 | 500 ms suits every fabric | 10 of 757 seeds, with periods of 1 ms, made no progress in 400 periods |
 | Counting periods makes the timeout proof against stalls | A switch that runs in one period of 100 waited 100 times as long. Now a gap counts, up to half of the timeout |
 | A rack without a trusted route is in an outage | Slow machines have suspect routes most of the time. A recent record from the rack now counts too |
+| Held packets need no MAC address yet | A reconnected host that ignores ARP then waited for both timeouts in turn |
 
 **Limit:** a datagram is still lost, uncounted, if its next fragment is later than that timeout while both ToRs run, and 64 of another class are waiting. So is one that the host itself spreads within a class.
 

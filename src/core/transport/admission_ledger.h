@@ -149,11 +149,14 @@ class AdmissionLedger {
     packet.scan_index = scan_index_;
     AddToPort(packet, 1);
   }
-  // For a packet that is charged only to its port. The class need not be unpaused, since the host
-  // has not sent the packet in it. Returns false if the class is too far beyond its ingress buffer.
+  // Whether the class takes a packet that the host has sent in another. It need not be unpaused.
+  [[nodiscard]] bool CanFollow(HostPortIndex index, TrafficClass traffic_class) const {
+    return ports_[index].buffers[traffic_class].ingress_size() <
+           kFollowerFactor * limits_.ingress_buffer_size;
+  }
+  // For a packet that is charged only to its port.
   bool TryChangeClass(Packet& packet, TrafficClass traffic_class) {
-    const Buffer& buffer = ports_[packet.source_port].buffers[traffic_class];
-    if (buffer.ingress_size() >= kFollowerFactor * limits_.ingress_buffer_size) return false;
+    if (!CanFollow(packet.source_port, traffic_class)) return false;
     AddToPort(packet, -1);
     packet.traffic_class = traffic_class;
     AddToPort(packet, 1);

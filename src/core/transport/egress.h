@@ -62,10 +62,11 @@ class Egress {
     ports_[port].write_count = context_.counters.host_ports[port].tx_frames.Get();
   }
   void SetHostBlocked(HostPortIndex port, bool is_blocked) { ports_[port].is_blocked = is_blocked; }
+  // Includes those that the FragmentGate holds, for which PopPacket has no result yet.
   [[nodiscard]] bool HasPackets(HostPortIndex port) const {
     const Port& state = ports_[port];
     return state.waiting_classes != 0 || !state.first_packets.empty() ||
-           state.GetGateClasses() != 0;
+           (state.gate != nullptr && state.gate->has_held_packets());
   }
   [[nodiscard]] size_t GetPacketCount(HostPortIndex port) const {
     return ports_[port].packet_count;

@@ -32,8 +32,16 @@ FragmentGate::FragmentGate(SwitchContext& context, HostPortIndex port)
 bool FragmentGate::Source::CanPass(const Packet& packet) const {
   if (!packet.is_fragment || open_datagrams.empty()) return true;
   const OpenDatagram& oldest = open_datagrams.front();
-  return oldest.traffic_class == packet.traffic_class ||
-         fragment_count - oldest.position < kMaxOvertakingCount;
+  if (fragment_count - oldest.position >= kMaxOvertakingCount) {
+    return oldest.traffic_class == packet.traffic_class;
+  }
+  // Two sockets can use one identification in turn, and the receiver would mix their datagrams.
+  const auto fragment = IpPacket::Parse(Bytes(packet.ip_packet(), packet.ip_size));
+  if (!fragment || fragment->is_later_fragment()) return true;
+  const uint64_t hash = FragmentInfo(*fragment).datagram_hash;
+  return std::ranges::none_of(open_datagrams, [&](const OpenDatagram& datagram) {
+    return datagram.hash == hash && datagram.traffic_class != packet.traffic_class;
+  });
 }
 
 FragmentGate::Source& FragmentGate::GetSource(SourceKey key) {

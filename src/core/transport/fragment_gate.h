@@ -17,7 +17,8 @@ namespace suvi {
 //
 // Invariant: once kMaxOvertakingCount fragments have passed a source's least recently advanced open
 // datagram, only that datagram's class passes. A fragment of another class is held, with the later
-// packets of its source and class. No datagram waits to be complete, since its fragments need not
+// packets of its source and class. So is a datagram with the identification of an open one.
+// No datagram waits to be complete, since its fragments need not
 // fit a buffer or a grant together. A class that sends no further fragment times out.
 //
 // A source's class is *unfinished* while it has an open datagram, or a fragment that has passed and
@@ -40,6 +41,7 @@ class FragmentGate {
   bool TryPass(Packet* packet) {
     return (!packet->is_fragment && holding_sources_.empty()) || TryPassSlowly(packet);
   }
+  [[nodiscard]] bool has_held_packets() const { return !holding_sources_.empty(); }
   // Those for which PopPacket has a result.
   [[nodiscard]] ClassSet GetReadyClasses() const;
   // Returns a held packet that may pass now.

@@ -53,7 +53,11 @@ void Ingress::AcceptPacket(HostPortIndex source_port, IpPacket ip_packet, uint32
   context_.custody->PrefetchNextSlot(slot.size_class, size);
   ForEachIpHeader(packet->ip_packet(), size, packet_count, DecrementTtl);
   FragmentFlowTable fragment_flows(context_.counters.fragments);
-  if (ip_packet.is_fragment()) flow_hash = fragment_flows.AddFragment(ip_packet);
+  if (ip_packet.is_fragment()) {
+    const FragmentFlowTable::Flow flow = fragment_flows.AddFragment(ip_packet, traffic_class);
+    flow_hash = flow.hash;
+    if (ledger_.CanFollow(source_port, flow.traffic_class)) traffic_class = flow.traffic_class;
+  }
   packet->flow_hash = flow_hash;
   packet->is_fragment = ip_packet.is_fragment();
   packet->packet_count = packet_count;

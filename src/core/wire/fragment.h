@@ -8,9 +8,9 @@ namespace suvi {
 // A fragment's position in its IP datagram.
 struct FragmentInfo {
   explicit FragmentInfo(IpPacket fragment)
-      : datagram_hash(MixBits(MixBits(CombineAddresses(fragment)) +
-                              (uint64_t{fragment.datagram_id()} << 16 |
-                               uint64_t{fragment.protocol()} << 8 | fragment.dscp()))),
+      : datagram_hash(
+            MixBits(MixBits(CombineAddresses(fragment)) +
+                    (uint64_t{fragment.datagram_id()} << 16 | uint64_t{fragment.protocol()} << 8))),
         is_first(!fragment.is_later_fragment()),
         is_last(!fragment.has_more_fragments()) {}
 
@@ -21,7 +21,7 @@ struct FragmentInfo {
     return MixBits(MixBits(MixBits(source.high) + source.low) + destination.high) + destination.low;
   }
 
-  // Of the fields that all fragments of one datagram share.
+  // Of the fields by which a receiver joins fragments.
   uint64_t datagram_hash;
   bool is_first;
   bool is_last;

@@ -344,6 +344,37 @@ TapInputQueue::Flow& TapInputQueue::FindPredecessor(Flow& flow) {
   return entry->second->HasEntryBefore(position) ? *entry->second : flow;
 }
 
+TapInputQueue::Flow& TapInputQueue::FindUnfinishedFlow(Flow& flow) {
+  const Entry entry = flow.entries.front();
+  const auto datagram = unfinished_datagrams_.find(flow.destination);
+  if (datagram == unfinished_datagrams_.end() ||
+      !fragments_.contains({flow.destination, entry.traffic_class, uint64_t{entry.position}})) {
+    return flow;
+  }
+  const TrafficClass traffic_class = datagram->second.traffic_class;
+  const auto oldest = fragments_.lower_bound({flow.destination, traffic_class, 0});
+  return oldest != fragments_.lower_bound({flow.destination, traffic_class, UINT64_MAX})
+             ? KeepFragmentOrder(*oldest->second)
+             : flow;
+}
+
+void TapInputQueue::RecordFragment(const Flow& flow, Bytes frame) {
+  const std::optional<IpPacket> packet = ParseIpFrame(frame);
+  if (!packet || !packet->is_fragment()) return;
+  const auto datagram =
+      packet->is_later_fragment()
+          ? unfinished_datagrams_.find(flow.destination)
+          : unfinished_datagrams_
+                .try_emplace(flow.destination,
+                             UnfinishedDatagram{flow.entries.front().traffic_class})
+                .first;
+  if (datagram == unfinished_datagrams_.end()) return;
+  datagram->second.size += GetCharge(packet->payload().size());
+  if (!packet->has_more_fragments() || datagram->second.size > UINT16_MAX) {
+    unfinished_datagrams_.erase(datagram);
+  }
+}
+
 TapInputQueue::Flow& TapInputQueue::KeepFragmentOrder(Flow& flow) {
   // Each step leads to an older frame.
   for (Flow* current = &flow;;) {
@@ -361,13 +392,14 @@ std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {
     // A flow that is served early repays that from its deficit.
     Flow& selected = front.entries.front()->push_time > link_time ? FindEarlierFlow(front) : front;
     // It also pays for the frames that must precede its own, so that other flows keep their turns.
-    Flow& flow = fragments_.empty() ? selected : KeepFragmentOrder(selected);
+    Flow& flow = fragments_.empty() ? selected : FindUnfinishedFlow(KeepFragmentOrder(selected));
     if (&flow != &selected && flow.entries.front()->packet_count > 1 && !run_policy_.can_accept())
       break;
     last_push_time_ = flow.entries.front()->push_time;
     last_queue_index_ = flow.entries.front()->queue_index;
     last_packet_count_ = flow.entries.front()->packet_count;
     Bytes frame = store_.GetFrame(*flow.entries.front().slot);
+    if (flow.fragment_count > 0) RecordFragment(flow, frame);
     const bool is_taken = !SignalCongestion(flow, frame, now - last_push_time_, now);
     const TrafficClass traffic_class = selected.traffic_class;
     RemoveFirstEntry(flow, is_taken);
@@ -462,6 +494,7 @@ void TapInputQueue::ReleaseMemory() {
   class_flows_ = {};
   listed_classes_ = 0;
   open_datagrams_ = {};
+  unfinished_datagrams_.clear();
   free_flows_.clear();
   store_.ReleaseMemory();
   memory_.release();

@@ -31,7 +31,8 @@ using DestinationFunction = std::function<size_t(const FlowKey& flow)>;
 // Only the frames of the device's kUnpausedQueue are dropped for lack of space or time. The caller
 // bounds the others by not reading their queues. The fragments for a destination and class leave in
 // the order in which they were queued, so that the scheduler does not spread a datagram; see
-// OpenDatagrams and HeldFragments. Between classes, the egress ToR's FragmentGate prevents that.
+// OpenDatagrams and HeldFragments. Another class passes only between datagrams, since new rules
+// can merge the two.
 class TapInputQueue {
  public:
   struct Limits {
@@ -145,6 +146,13 @@ class TapInputQueue {
   };
   using FlowList = std::list<Flow>;
 
+  // Of which the first fragment has left, and the last not.
+  struct UnfinishedDatagram {
+    TrafficClass traffic_class = kDefaultClass;
+    // Bounds what the rest can take ahead of other classes, and beyond its own class's pause.
+    size_t size = 0;
+  };
+
   struct ClassFlows {
     // A flow stays listed, though empty, until it reaches the front of old_flows, so that it cannot
     // starve the others by becoming new again. It has priority only for the rest of its deficit.
@@ -195,6 +203,11 @@ class TapInputQueue {
   Flow& FindEarlierFlowWithPorts(Flow& portless);
   Flow& FindPredecessor(Flow& flow);
   Flow& KeepFragmentOrder(Flow& flow);
+  // Returns the flow with the rest of a datagram that the next fragment of `flow` would interrupt,
+  // or else `flow`.
+  Flow& FindUnfinishedFlow(Flow& flow);
+  // For the first entry of `flow`, if it is a fragment.
+  void RecordFragment(const Flow& flow, Bytes frame);
   // Replaces `frame`, which has waited for `delay`, by a marked copy, or returns true to drop it.
   bool SignalCongestion(Flow& flow, Bytes& frame, Duration delay, TimePoint now);
   void DropFromLargestFlows();
@@ -220,6 +233,8 @@ class TapInputQueue {
   uint64_t last_position_ = 0;
   // The flows of the queued fragments, by their destination, class and position.
   std::pmr::map<std::tuple<size_t, TrafficClass, uint64_t>, Flow*> fragments_{&memory_};
+  // By destination.
+  absl::flat_hash_map<size_t, UnfinishedDatagram> unfinished_datagrams_;
   // The flows that FindEarlierFlowWithPorts has yet to examine for the frame with that position.
   std::vector<FlowKey> keys_with_ports_;
   uint64_t portless_position_ = 0;

@@ -97,6 +97,32 @@ TEST_F(TapInputQueueTest, FragmentsPassThoseOfALowerClass) {
   EXPECT_THAT(PopIds(), ElementsAre(34, 34, 8, 8));
 }
 
+TEST_F(TapInputQueueTest, DatagramsOfClassesThatNewRulesHaveMergedDoNotInterleave) {
+  ClassPlan classes;
+  TestStorage storage;
+  TapInputQueue queue(
+      kLimits, [](const FlowKey&, TrafficClass) { return true; }, storage.Get(),
+      [](const FlowKey&) { return 0; }, classes);
+  std::vector<int> dscp_values;
+  for (const uint8_t dscp : {8, 34}) {
+    for (const uint16_t fragment_field : {0x2000, 130}) {
+      queue.Push({},
+                 BuildFrame({.port = dscp,
+                             .id = dscp,
+                             .type_of_service = static_cast<uint8_t>(dscp << 2),
+                             .protocol = IPPROTO_UDP,
+                             .fragment_field = fragment_field}),
+                 now_);
+    }
+    if (dscp == 8 && queue.Pop(now_)) storage.CountFrame();
+  }
+  classes.dscp_classes[8] = classes.dscp_classes[34];
+  for (; const std::optional<Bytes> frame = queue.Pop(now_); storage.CountFrame()) {
+    dscp_values.push_back(ParseIpFrame(*frame).value().dscp());
+  }
+  EXPECT_THAT(dscp_values, ElementsAre(8, 34, 34));
+}
+
 TEST_F(TapInputQueueTest, FlowsThatChangeTheirClassesStayInOrderWhileClassesPause) {
   std::mt19937 random(1);
   ClassSet readable_classes = 0;

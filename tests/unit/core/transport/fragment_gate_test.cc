@@ -69,6 +69,23 @@ TEST_F(FragmentGateTest, DatagramThatIsPausedAtItsSourceIsReassembled) {
   ExpectAllReassembled();
 }
 
+TEST_F(FragmentGateTest, DatagramsWithOneIdentificationDoNotOverlap) {
+  SendFragments(kBulkClass, 0, 0, kFragmentCount);
+  writes_per_step_ = 1;
+  RunFor(2ms);
+  ASSERT_FALSE(numbers_.empty());
+  SendFragments(kTrainingClass, 0, 0, kFragmentCount);
+  RunFor(50ms);
+  ExpectAllInOrder();
+}
+
+TEST_F(FragmentGateTest, DatagramKeepsItsClassWhenTheRulesChange) {
+  SendFragments(kBulkClass, 0, 0, kFragmentCount / 2);
+  SendFragments(kTrainingClass, 0, kFragmentCount / 2, kFragmentCount);
+  RunFor(50ms);
+  EXPECT_THAT(classes_, testing::AllOf(testing::SizeIs(kFragmentCount), testing::Each(kBulkClass)));
+}
+
 TEST_F(FragmentGateTest, OpenDatagramOutlastsARestartOfTheEgress) {
   InterruptBulkDatagram();
   RestartEgress();

@@ -37,6 +37,12 @@ TEST(StaleStateCampaignTest, FindsNoViolation) {
   EXPECT_GT(totals.received_count, totals.sent_count / 2);
 }
 
+// The wait for a host's MAC address began only after that for a lone fragment.
+TEST(FragmentCampaignTest, ReconnectedHostIsResolvedWhileItsPacketsAreHeld) {
+  EXPECT_EQ(RunScenario(GenerateScenario(100'959, ScenarioVariant::kLateBatches)).violation,
+            std::nullopt);
+}
+
 TEST(RunsCampaignTest, FindsNoViolation) {
   const CampaignTotals totals = RunCampaign(
       {.seed_count = 2 * kSeedsPerTest, .variant = ScenarioVariant::kRuns, .max_failure_count = 1});
