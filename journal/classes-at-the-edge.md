@@ -25,7 +25,7 @@ Waiting until the earlier packets have left custody is not enough. Two more case
 - **A sent packet was given up.** A late copy could still be written. Within one channel, the next record's `base` prevents that. Now the other classes send nothing new until a report shows that the egress ToR has stored that `base`.
 - **The ingress ToR lost its state.** The new incarnation would take over one class, and leave the old one's packets in another. Now the default class's channel decides the owner of all four, and a takeover moves the port's queued packets into one FIFO.
 
-The campaign found three errors, each of which let a buffer grow with a restart. A ToR forgot which class had paused a port with one queue, and took one frame too many. It took a class that followers had filled beyond its ingress buffer for the legacy of a larger configuration, and moved the excess to the hold buffer. And it chose each follower's class anew, which is now stored (seed 30242).
+The campaign found three errors, each of which let a buffer grow with a restart. A ToR forgot which class had paused a port with one queue, and took one frame too many. It took a class that followers had filled beyond its ingress buffer for the legacy of a larger configuration, and moved the excess to the hold buffer. And it chose each follower's class anew, which is now stored (seed 30242). A fourth showed later (seed 100986 of `ipv6`): a start gave the hold buffer to the class with the oldest packets, and another class that had used it then counted as an excess. Each class now first gets what it needs.
 
 ## Backlogs
 

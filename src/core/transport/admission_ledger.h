@@ -187,6 +187,14 @@ class AdmissionLedger {
       SetHeldSize(port, port.buffers[traffic_class], account, held_size);
   }
 
+  // A start calls it for all accounts before any other Hold. The classes of a port share its hold
+  // buffer, and one that got less of it than before would look like an excess.
+  void HoldOverflow(HostPortIndex index, TrafficClass traffic_class, Account& account) {
+    const size_t size = ports_[index].buffers[traffic_class].ingress_size();
+    const size_t overflow = size - std::min(size, GetFollowerLimit() - limits_.host_mtu);
+    Hold(index, traffic_class, account, /*is_stalled=*/true, account.held_size + overflow);
+  }
+
   // A successor's buffers can be smaller than what it restores. The excess, and in that case half
   // of the ingress buffer, overfills the hold buffer, so that it does not pause the host.
   void HoldExcess(HostPortIndex index, TrafficClass traffic_class, Account& account) {
@@ -195,9 +203,8 @@ class AdmissionLedger {
     const size_t size = buffer.ingress_size();
     // A buffer with any room takes this much.
     const size_t record_size = context_.config.max_run_packet_count * limits_.host_mtu;
-    // Flows that change their class can cause this much, and each start would add to it.
-    const size_t max_size = kFollowerFactor * limits_.ingress_buffer_size + 2 * record_size;
-    if (HasSentSeveralClasses(index) && size < max_size) return;
+    // Each start would add to what followers have caused.
+    if (HasSentSeveralClasses(index) && size < GetFollowerLimit()) return;
     const bool has_excess = size + port.held_size >= limits_.ingress_buffer_size +
                                                          limits_.stalled_hold_buffer_size +
                                                          record_size;
@@ -291,6 +298,12 @@ class AdmissionLedger {
     ClassSet used_classes = 0;
     PerClass<Buffer> buffers;
   };
+
+  // With flows that change their class, an ingress buffer has fewer bytes than this.
+  [[nodiscard]] size_t GetFollowerLimit() const {
+    return kFollowerFactor * limits_.ingress_buffer_size +
+           2 * context_.config.max_run_packet_count * limits_.host_mtu;
+  }
 
   // See journal/bugs/recovery-outlasts-hold-timeout.md for the measurements.
   static Duration EstimateRecoveryTime(const Packet& packet) {

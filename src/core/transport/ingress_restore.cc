@@ -59,6 +59,11 @@ void Ingress::Restore(bool is_expired) {
   std::ranges::fill(unsettled_classes_, custody.header().sequences.unsettled_classes);
   BeginRecalls(pinned_destinations);
   channels_.ForEach([&](IngressChannel& channel) {
+    channel.accounts().ForEach([&](HostPortIndex port, AdmissionLedger::Account& account) {
+      ledger_.HoldOverflow(port, channel.traffic_class(), account);
+    });
+  });
+  channels_.ForEach([&](IngressChannel& channel) {
     channel.HoldPackets();
     Schedule(channel);
   });

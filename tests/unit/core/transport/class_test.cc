@@ -112,6 +112,21 @@ TEST_F(ClassTest, ChangeOfClassKeepsItsOrderAcrossARecovery) {
   ExpectAllInOrder();
 }
 
+// Bulk has had all four packets of the hold buffer, and four in its ingress buffer. Training has
+// the older packets, and must not take that room, or bulk would overfill it at each start.
+TEST_F(ClassTest, RecoveryGivesTheHoldBufferToTheClassThatNeedsIt) {
+  source_.config.settings.ingress_buffer = 2;
+  source_.config.settings.hold_buffer = 4 * source_.config.host_ports.size();
+  for (const TrafficClass traffic_class : {kTrainingClass, kBulkClass}) {
+    source_.counters->host_classes[0][traffic_class].sent.Record(1);
+  }
+  SetRoute(false);
+  SendPackets(kTrainingClass, 1, 2);
+  SendPackets(kBulkClass, 2, 8);
+  RestartIngress();
+  EXPECT_EQ(ingress().ledger().held_size(), 4 * limits().host_mtu);
+}
+
 TEST_F(ClassTest, WaitingPacketsAreGivenUpWithTheOthers) {
   SendPackets(kBulkClass, 1);
   SendPackets(kTrainingClass, 1, 2 * ClassOrder::kMaxFollowerCount);

@@ -16,7 +16,7 @@ class ClassTest : public testing::Test {
   struct Tor {
     struct Process {
       Process(Tor& tor, uint64_t seed, TimePoint now)
-          : context(MakeTestConfig(tor.rack), *tor.counters, seed, &tor.memory, now) {}
+          : context(tor.config, *tor.counters, seed, &tor.memory, now) {}
 
       SwitchContext context;
       RecordingRouter router{context};
@@ -31,6 +31,7 @@ class ClassTest : public testing::Test {
     }
 
     RackId rack;
+    SwitchConfig config = MakeTestConfig(rack);
     std::unique_ptr<SwitchCounters> counters = std::make_unique<SwitchCounters>();
     AnonymousCustodyMemory memory{256 * kChunkSize};
     std::deque<Record> output;
