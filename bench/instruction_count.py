@@ -17,7 +17,7 @@ from experiment import DEFAULT_PROGRAM
 
 # For the release build with GCC 12 on x86-64. Raising it takes a line in
 # journal/instruction-count.md.
-RECORDED_INSTRUCTIONS_PER_PACKET = 31513
+RECORDED_INSTRUCTIONS_PER_PACKET = 30141
 TOLERANCE = 0.03
 
 

@@ -24,6 +24,7 @@ Each rise needs a row with its reason.
 | 27,036 | Counts [by port](bugs/other-traffic-fails-accounting.md) and [by flow bucket](bugs/wipe-hides-loss.md), together with other fixes: 26,328 before |
 | 29,029 | 27,215 before, on the same machine. Estimated from the differences by class: [wait samples](wait-samples.md) with their collection and output about 600; the simulator's models and heartbeats about 300; the transport's [limits under overload](overload.md), custody status and digests about 400; exact wires, wider stamps and the rest about 500 |
 | 31,513 | 28,922 before; both without `rep movsb`, which Cachegrind counts for each byte. By class: the choice of hop 900, for wider port sets and credits by pod and class; classes and runs at the edge 870; the simulated hosts' classes, larger counters and the rest 660; links 160. There, [the scheduler](link-scheduler.md) added most of 1,000, and [a leaner transit path](transit-path.md) took it back |
+| 30,141 | Lowered after shares and credits became vectors. [The ToR's pipelines](edge-pipeline.md) add about 300 for fewer cache misses |
 
 With the later fixes of 0.4.0 the count is 26,329, within the 3%.
 

@@ -45,12 +45,10 @@ void Edge::AddArrival(RoutedRecord record, TimePoint ready_time, Packet* storage
   }
   const size_t port_count =
       is_ack ? context_.config.addresses.GetHostCount(key.host.rack) : egress_.port_count();
-  using enum Arrival::Kind;
-  arrivals_.push_back({record, ready_time, storage,
-                       key.host.port >= port_count ? kOther
-                       : is_ack                    ? kIngress
-                                                   : kEgress,
-                       key});
+  // Copying a temporary would wait for its narrow stores, and so for the packet's cache misses.
+  Arrival& arrival = arrivals_.emplace_back(record, ready_time, storage, key);
+  if (key.host.port < port_count)
+    arrival.kind = is_ack ? Arrival::Kind::kIngress : Arrival::Kind::kEgress;
 }
 
 void Edge::HandleArrivals() {

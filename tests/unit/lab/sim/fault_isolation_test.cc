@@ -4,6 +4,7 @@
 
 #include "lab/sim/test_fabric.h"
 #include "lab/sim/traffic_driver.h"
+#include "management/topology/topology_file.h"
 
 namespace suvi {
 namespace {
@@ -111,6 +112,34 @@ TEST(KnownIssueTest, BacklogThatOutlastsItsLowerClassDelaysNoUnaffectedFlow) {
         MeasureUnaffectedFlowDelay(0.95, "0.02,pause,tor-1-0,\n0.1,resume,tor-1-0,", 500ms, seed));
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay_seconds, max_seconds), "delay_seconds");
+}
+
+// Six flows to tor-1 keep both uplinks full. The flow to tor-2 has only one of them, and is one of
+// seven that share two links.
+TEST(FaultIsolationTest, ChannelsWithMoreNextHopsDoNotStarveOneWithFewer) {
+  constexpr uint64_t kFlowSize = 300'000;
+  Topology topology = ParseTopology(R"(
+version: 1
+defaults: {link_rate: 100Mbit}
+switches:
+  - {name: tor-0, hosts: 8, host_link_rate: 100Mbit}
+  - {name: tor-1, hosts: 8, host_link_rate: 100Mbit}
+  - {name: tor-2, hosts: 8, host_link_rate: 100Mbit}
+  - {name: agg-0}
+  - {name: agg-1}
+links: [tor-0:agg-0, tor-0:agg-1, tor-1:agg-0, tor-1:agg-1, tor-2:agg-0]
+)",
+                                    "uplinks.yaml");
+  ApplyTestSettings(topology, {});
+  FlowTable flows;
+  for (HostIndex source = 0; source < 6; ++source) {
+    flows.AddFlow({.size_bytes = 1'500'000, .source = source, .destination = source + 8});
+  }
+  flows.AddFlow({.start = 50ms, .size_bytes = kFlowSize, .source = 6, .destination = 16});
+  const SimulationResult result = TestFabric(std::move(topology)).Simulate(flows);
+  EXPECT_TRUE(IsLossless(result));
+  const auto flow = std::ranges::find(result.run.flows, kFlowSize, &FlowResult::size_bytes);
+  EXPECT_LT(ToSeconds(flow->GetCompletionTime()), 8.0 * kFlowSize / (2 * kLinkBps / 7));
 }
 
 // Only the cut loses copies.
