@@ -7,8 +7,7 @@ separate change would cost users one `down` and `up`, and would move the same of
 
 ## Decision
 
-The numbers rise once for 0.5.0, in its first commit: wire 5, handover 5 and state 8. Mixed versions therefore refuse each other by name at every commit of the release.
-Custody stays at 1 until its records change.
+The numbers rise once for 0.5.0, in its first commit: wire 5, handover 5 and state 8. Mixed versions therefore refuse each other by name at every commit of the release. Custody followed when its records changed.
 
 | Need | Where it goes | Rejected |
 |---|---|---|
@@ -23,5 +22,8 @@ Custody stays at 1 until its records change.
 | 254 links for each switch | A port index stays [one byte](wide-switches.md) | |
 | A nonce that survives a snapshot | [8 more bytes](sealing.md) in a sealed header | |
 | Queries through the fabric | [A probe's type with a flag](whole-fabric-queries.md), and a source route | A routed record, which names only racks |
+| Runs of a stream host's packets | Nothing new: they are equal in size, so the first IP length tells them from a TCP run | A flag in the packet count, which custody and each packet object would have needed too |
+| IPv6 | Nothing new: the packet's version nibble, since channels are keyed by host locations | |
+| Cheaper probes on large fabrics | One entry for a run of equal delays or capacities | |
 
-Not yet laid out: runs of a stream host's packets, and IPv6 addresses.
+The formats of 0.5.0 are complete: wire 5, custody 2, handover 5 and state 8.
