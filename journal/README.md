@@ -55,6 +55,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [segmentation-offload.md](segmentation-offload.md) | Where large TCP segments are cut and joined |
 | [neighbor-resolution.md](neighbor-resolution.md) | Learning a host's MAC address |
 | [traffic-hosts.md](traffic-hosts.md) | Traffic hosts |
+| [tools-at-scale.md](tools-at-scale.md) | `workload`, `run`, `report` and `simulate` with 32 million flows, and the swing of `large` |
 | [run-evaluation.md](run-evaluation.md) | Time and memory of `suvi run` for 4 million flows |
 | [checker.md](checker.md) | Judging the promises from outside |
 | [observed-verdicts.md](observed-verdicts.md) | Verdicts that rest only on what was observed, and each changed excuse |
