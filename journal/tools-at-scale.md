@@ -38,7 +38,7 @@ One run each. The roofline is the command's files at 1 GB/s, at which one thread
 
 ## The swing
 
-`bench/large_fabric.py` runs 180 s with P = 0.8 s and links of 300 kbit/s. The busiest rack swings between 20% and 95%, and is 4.6 times as busy as the quietest. The plane dies at 45 s.
+`bench/large_fabric.py` runs 180 s with P = 0.8 s and links of 300 kbit/s. The busiest rack swings between 20% and 95%, and has 4.6 times the weight of the quietest. The plane dies at 45 s.
 
 | Run | Packets; lost | Verdicts | Memory, GB | Switches' CPU s | Slowest failover | Stolen time |
 |---|---|---|---|---|---|---|
