@@ -45,6 +45,7 @@ An incomplete datagram holds only its own source's packets in other classes, fro
 | Held packets need no MAC address yet | A reconnected host that ignores ARP then waited for both timeouts in turn |
 
 **Limit:** a datagram is still lost, uncounted, if its next fragment is later than that timeout while both ToRs run, and 64 of another class are waiting. So is one that the host itself spreads within a class.
+The first remedy had no timeout, so it lost no datagram that only the fabric had delayed. That case is now `KnownIssueTest.DatagramWhoseRestIsVeryLateInTheFabricIsReassembled`.
 
 ## Results
 Real processes, 20 Mbit/s links, 6 s, a kernel as the receiver; one run each. The flows offer 30 Mbit/s each, in datagrams of 8 KB unless stated.

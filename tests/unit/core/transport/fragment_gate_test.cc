@@ -1,5 +1,6 @@
 // Fragmented datagrams of several classes between two hosts, judged by Linux's rule of reassembly.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -145,6 +146,31 @@ TEST_F(FragmentGateTest, IncompleteDatagramDelaysOnlyItsSourcesOtherFragmentsUnt
   EXPECT_EQ(numbers_.back(), packet_number_);
   RunFor(std::max<Duration>(500ms, 100 * limits().probe_period));
   EXPECT_EQ(numbers_.size(), packet_number_);
+}
+
+// The host sends the whole bulk datagram first. The fabric loses its second half for `delay`.
+class DelayedDatagram : public FragmentGateTest {
+ public:
+  void ExpectReassembledAfter(Duration delay) {
+    SendFragments(kBulkClass, 0, 0, kFragmentCount / 2);
+    RunFor(10ms);
+    FinishBulkDatagram();
+    SendTrainingDatagrams(20);
+    RunFor(delay, kBulkSet);
+    RunFor(2000ms);
+    ExpectAllReassembled();
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+TEST(DelayedDatagramTest, DatagramWhoseRestIsBrieflyLateInTheFabricIsReassembled) {
+  DelayedDatagram().ExpectReassembledAfter(50ms);
+}
+
+TEST(KnownIssueTest, DatagramWhoseRestIsVeryLateInTheFabricIsReassembled) {
+  EXPECT_FATAL_FAILURE(DelayedDatagram().ExpectReassembledAfter(1000ms), "position");
 }
 
 TEST_F(FragmentGateTest, IncompleteDatagramDelaysNothingOfItsOwnClass) {
