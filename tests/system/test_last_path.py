@@ -106,9 +106,9 @@ def test_dead_switch_that_few_neighbors_report_is_no_path(make_fabric: MakeFabri
     wait_until(lambda: remote.run("health", expected_status=None).returncode == 0)
     remote.run("fault", "kill", "agg-0")
     wait_until(lambda: any(is_down_in_map(local, "agg-1", rack) for rack in range(len(tors))))
-    # On a very busy machine, all may have reported it.
-    rack = min(range(len(tors)), key=lambda rack: is_down_in_map(local, "agg-1", rack))
-    assert "last path" in local.run("drain", f"tor-{rack}:agg-1", expected_status=3).stderr
+    # The racks that have not reported it come first. On a very busy machine, there may be none.
+    for rack in sorted(range(len(tors)), key=lambda rack: is_down_in_map(local, "agg-1", rack)):
+        assert "last path" in local.run("drain", f"tor-{rack}:agg-1", expected_status=3).stderr
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
