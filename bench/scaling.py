@@ -4,10 +4,11 @@
 Each fabric has the pods of the `large` preset, the probe period that `auto` gives it, and links
 that carry 30 KB in a period. It loses a spine, then a pod, then a plane. Each failure is observed
 until its links have been removed. The last column is the exponent of a least-squares fit to the
-number of links. The default series needs 32 cores, 60 GB and about 8 minutes.
+number of links. The default series needs 32 cores, 80 GB and about 10 minutes.
 """
 
 import argparse
+import ctypes
 import json
 import math
 import os
@@ -22,6 +23,7 @@ from typing import Any
 
 from experiment import DEFAULT_PROGRAM
 
+LIBC = ctypes.CDLL(None)
 TORS_PER_POD = 32
 PLANE_COUNT = 16
 LINKS_PER_POD = PLANE_COUNT * (TORS_PER_POD + 16)
@@ -41,6 +43,13 @@ FAILURES: dict[str, Callable[[str], bool]] = {
     "plane": lambda name: name.startswith("spine-1-") or (name.startswith("agg-")
                                                           and name.endswith("-1")),
 }
+
+
+def get_cpu_clock(pid: int) -> int:
+    clock = ctypes.c_int()
+    if error := LIBC.clock_getcpuclockid(pid, ctypes.byref(clock)):
+        raise OSError(error, f"clock_getcpuclockid({pid}): {os.strerror(error)}")
+    return clock.value
 
 
 class Fabric:
@@ -66,8 +75,8 @@ class Fabric:
         return json.loads(self.run_suvi(command, "--json"))
 
     def read_cpu_s(self) -> float:
-        return sum(int(Path(f"/proc/{pid}/schedstat").read_text().split()[0])
-                   for pid in self.pids.values()) / 1e9
+        """Return the CPU time of all threads of the running switches."""
+        return sum(map(time.clock_gettime, map(get_cpu_clock, self.pids.values())))
 
     def read_memory_mb(self, prefix: str) -> list[float]:
         """Return the anonymous memory of each switch whose name has `prefix`."""
