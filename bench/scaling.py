@@ -107,6 +107,8 @@ def measure_failure(fabric: Fabric, name: str, idle_s: float) -> dict[str, float
     for victim in [switch for switch in fabric.pids if FAILURES[name](switch)]:
         os.kill(fabric.pids.pop(victim), signal.SIGKILL)
     samples = fabric.sample_cpu(FAILURE_SAMPLE_COUNT)
+    # The killed switches no longer count.
+    idle_s = min(idle_s, statistics.median(samples[-IDLE_SAMPLE_COUNT:]))
     busy_count = max((index + 1 for index, sample in enumerate(samples)
                       if sample > SETTLED_FACTOR * idle_s), default=0)
     period_count = FAILURE_SAMPLE_COUNT * SAMPLE_PERIODS
