@@ -25,6 +25,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [fabric-start.md](fabric-start.md) | Why most cores were idle while 3,328 switches started |
 | [map-at-scale.md](map-at-scale.md) | A shared graph, subscriptions, repaired paths, a barrier at the start, and no first answer |
 | [outage-filter.md](outage-filter.md) | Why a dead switch floods about two entries, and when the rest follows |
+| [rack-runs.md](rack-runs.md) | Routes computed for runs of racks, and smaller vectors and tables |
 | [wide-switches.md](wide-switches.md) | 254 links for each switch |
 | [lossy-links.md](lossy-links.md) | Repeating probes and acknowledgments on a lossy link |
 | [probe-budget.md](probe-budget.md) | Fresh loads within 2% of a link |

@@ -96,7 +96,7 @@ None of these was built.
 | Option | Why not |
 |---|---|
 | Preload the graph as entries, and flood only departures | A newer file's entries would displace the real ones of a machine that has not applied it, and for good if that switch is dead |
-| One entry for a dead switch | No neighbor can tell a death from a cut link, and giving up needs each link's near end. It remains the way to make a plane's loss cheaper |
+| One entry for a dead switch | No neighbor can tell a death from a cut link, and giving up needs each link's near end. [outage-filter.md](outage-filter.md) gets the same effect without such an entry |
 | Flood by tiers, as RIFT does | An aggregation switch's entry reaches other planes only through ToRs, and other graphs have no tiers |
 | Pull by digests | Three trips for each hop, and digests rarely agree during a start |
 | A table of all flooding trees in the graph | About a second of serial work in `up`, and 22 MB |
@@ -112,7 +112,20 @@ Single runs on busy cores. `run` and `apply` were not timed.
 | `simulate` of the start and one packet | 72 | 17 |
 | `report` of that | 0.9 | 0.15 |
 
+## The customer's probes
+
+**Simulated** without the machine model: `reference` with 100 Gbit/s links of 1 µs, 1 ms probes and 8,900-byte payloads, one seed. Times are in µs, and every flow completed without a failed verdict.
+
+| Workload of 4,096 hosts | Bound | `suvi` | `ecmp` | `hula` | The probes' highest share of a link: `suvi`; `ecmp`; `hula` |
+|---|---|---|---|---|---|
+| Permutation, 1 MB | 80 | 103 | 434 | 416 | 0.007; 0.06; 0.06% |
+| Permutation, 13 MB | 1,045 | 1,083 | 5,280 | 5,270 | 0.04; 0.11; 0.10% |
+| All-reduce, four steps of 1 MB | 322 | 412 | 1,984 | 2,154 | 0.05; 0.14; 0.10% |
+| All-to-all in groups of 128, 32 KB | 654 | 752 | 974 | 2,097 | 0.11; 0.14; 0.07% |
+
+The simulator needed 4 GB for the long permutation under `suvi`, and 31 GB under the other two.
+
 ## Limits
 
-Each switch still hears of each other one, so a start and a plane's loss have a quadratic term. So has memory: a link's vectors take 23 KB among 2,048 racks, and its wire's counters 32 KB.
+Each switch still hears of each other one, so a start has a quadratic term. [outage-filter.md](outage-filter.md) removes that of a plane's loss, and [rack-runs.md](rack-runs.md) reduces that of memory.
 A restarted switch sends each neighbor what that has subscribed to, although it has those entries already; 32 digests once cancelled a part of that.
