@@ -35,7 +35,8 @@ A model's independent client, rerun with kernel hosts that send fragments in fou
 | One datagram failed its UDP checksum, and another its reassembly. Connected sockets count their identifications separately, so two classes can overlap datagrams with the same one. That cause is inferred | A first fragment waits while another class has its identification open. This may also be the one failure that was seen earlier, with 900 sockets |
 
 ## The timeout
-An incomplete datagram holds only its own source's packets in other classes, from the 41st fragment on. The wait ends after 500 ms, but 100 to 250 probe periods, without a fragment of its class. The campaign's lone fragments showed four wrong guesses:
+An incomplete datagram holds only its own source's packets in other classes, from the 41st fragment on. The wait ends after 500 ms, but 100 to 250 probe periods, in which its channel has delivered nothing. While that delivers other packets,
+the fragment may be behind them, so the wait can be ten times as long, up to half of `hold_timeout`. The campaign's lone fragments showed four wrong guesses:
 
 | Guess | Result |
 |---|---|
@@ -44,8 +45,8 @@ An incomplete datagram holds only its own source's packets in other classes, fro
 | A rack without a trusted route is in an outage | Slow machines have suspect routes most of the time. A recent record from the rack now counts too |
 | Held packets need no MAC address yet | A reconnected host that ignores ARP then waited for both timeouts in turn |
 
-**Limit:** a datagram is still lost, uncounted, if its next fragment is later than that timeout while both ToRs run, and 64 of another class are waiting. So is one that the host itself spreads within a class.
-The first remedy had no timeout, so it lost no datagram that only the fabric had delayed. That case is now `KnownIssueTest.DatagramWhoseRestIsVeryLateInTheFabricIsReassembled`.
+**Limit:** a datagram is still lost, uncounted, if its next fragment is later than that while both ToRs run, and 64 of another class are waiting. So is one that the host itself spreads within a class.
+The first remedy had no timeout, so it lost no datagram that only the fabric had delayed. Only the ingress ToR can tell a late fragment from one that will never come. Its requests for acknowledgments could say which hosts and classes have fragments in its custody; that was not built.
 
 ## Results
 Real processes, 20 Mbit/s links, 6 s, a kernel as the receiver; one run each. The flows offer 30 Mbit/s each, in datagrams of 8 KB unless stated.

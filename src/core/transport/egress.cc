@@ -528,7 +528,10 @@ void Egress::AdvanceGate(HostPortIndex port) {
     }
     return is_queued;
   };
-  ports_[port].gate->EndPeriod({is_rack_alive, has_queued_fragment});
+  const auto get_cumulative = [&](RackId rack, TrafficClass traffic_class) {
+    return GetChannel({rack, port, traffic_class}).GetCumulative();
+  };
+  ports_[port].gate->EndPeriod({is_rack_alive, has_queued_fragment, get_cumulative});
 }
 
 void Egress::EndPeriod() {

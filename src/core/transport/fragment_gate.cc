@@ -20,6 +20,13 @@ Duration GetTimeout(const SwitchLimits& limits) {
                   limits.give_up_timeout / 2);
 }
 
+// While the channel delivers other packets, behind which the fragment may be. Only the ingress ToR
+// knows whether it is, so this is also the stall that a lone fragment in a busy channel causes.
+Duration GetBacklogTimeout(const SwitchLimits& limits) {
+  constexpr int kFactor = 10;
+  return std::min(kFactor * GetTimeout(limits), limits.give_up_timeout / 2);
+}
+
 }  // namespace
 
 FragmentGate::FragmentGate(SwitchContext& context, HostPortIndex port)
@@ -99,7 +106,7 @@ void FragmentGate::RecordFragment(Source& source, const Packet& fragment) {
   ++source.fragment_count;
   ++source.lanes[traffic_class].unwritten_count;
   source.release_time = std::max(source.release_time, fragment.ready_time);
-  source.lanes[traffic_class].silent_time = source.lanes[traffic_class].outage_time = {};
+  source.lanes[traffic_class].timers = {};
   std::erase_if(source.open_datagrams, [&](const OpenDatagram& datagram) {
     return source.fragment_count - datagram.position >= kReassemblyDistance ||
            (datagram.hash ? *datagram.hash == info.datagram_hash
@@ -173,11 +180,19 @@ void FragmentGate::AdvanceTimers(SourceKey key, Source& source, const PortView& 
   for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
     Lane& lane = source.lanes[index];
     if (!lane.is_unfinished) continue;
-    (is_alive ? lane.silent_time : lane.outage_time) += elapsed_time;
-    if (lane.silent_time < GetTimeout(limits) && lane.outage_time < limits.give_up_timeout)
+    Timers& timers = lane.timers;
+    (is_alive ? timers.alive_time : timers.outage_time) += elapsed_time;
+    const uint64_t cumulative = view.get_cumulative(key.first, index);
+    if (std::exchange(lane.cumulative, cumulative) != cumulative) {
+      timers.progress_time = timers.alive_time;
+    }
+    if (timers.alive_time - timers.progress_time < GetTimeout(limits) &&
+        timers.alive_time < GetBacklogTimeout(limits) &&
+        timers.outage_time < limits.give_up_timeout) {
       continue;
+    }
     if (view.has_queued_fragment(key.first, key.second, index)) {
-      lane.silent_time = lane.outage_time = {};
+      timers = {};
       continue;
     }
     std::erase_if(source.open_datagrams,

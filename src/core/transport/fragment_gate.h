@@ -33,6 +33,8 @@ class FragmentGate {
     std::function<bool(RackId, TimePoint)> is_rack_alive;
     // Whether the port's queues have a fragment of that source and class.
     std::function<bool(RackId, HostIndex sender, TrafficClass)> has_queued_fragment;
+    // Of the channel from that rack.
+    std::function<uint64_t(RackId, TrafficClass)> get_cumulative;
   };
 
   FragmentGate(SwitchContext& context, HostPortIndex port);
@@ -73,6 +75,15 @@ class FragmentGate {
     TrafficClass traffic_class = kDefaultClass;
   };
 
+  // They count from a lane's latest fragment.
+  struct Timers {
+    // In which its rack was alive, and in which it was not.
+    Duration alive_time{};
+    Duration outage_time{};
+    // The alive_time at which its channel last delivered anything.
+    Duration progress_time{};
+  };
+
   // One class of a source.
   struct Lane {
     PacketQueue held_packets;
@@ -80,10 +91,9 @@ class FragmentGate {
     size_t held_count = 0;
     size_t unwritten_count = 0;
     bool is_unfinished = false;
-    // Both are since its latest fragment: the time in which another could have come, and the time
-    // in which its rack was not alive.
-    Duration silent_time{};
-    Duration outage_time{};
+    Timers timers;
+    // Of its channel, at the last EndPeriod.
+    uint64_t cumulative = 0;
   };
 
   struct Source {

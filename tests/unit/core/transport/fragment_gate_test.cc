@@ -39,13 +39,26 @@ class FragmentGateTest : public ClassTest {
   }
   void FinishBulkDatagram() { SendFragments(kBulkClass, 0, kFragmentCount / 2, kFragmentCount); }
 
-  // As ip_frag_too_far, with the default ipfrag_max_dist.
-  void ExpectAllReassembled() const {
-    ASSERT_EQ(numbers_.size(), packet_number_);
+  // As ip_frag_too_far, which discards a datagram above the default ipfrag_max_dist of 64.
+  [[nodiscard]] size_t GetMaxDistance() const {
     std::map<uint16_t, size_t> positions;
-    for (size_t position = 0; position < numbers_.size(); ++position) {
-      const auto [entry, is_first] = positions.try_emplace(ids_.at(numbers_[position]), position);
-      ASSERT_LE(position - std::exchange(entry->second, position), 64) << entry->first;
+    size_t position = 0;
+    size_t max_distance = 0;
+    for (const int number : numbers_) {
+      if (!ids_.contains(number)) continue;
+      size_t& last_position = positions.try_emplace(ids_.at(number), ++position).first->second;
+      max_distance = std::max(max_distance, position - std::exchange(last_position, position));
+    }
+    return max_distance;
+  }
+  void ExpectAllReassembled() const {
+    EXPECT_EQ(numbers_.size(), packet_number_);
+    EXPECT_LE(GetMaxDistance(), 64);
+  }
+  void SendBulkPacketsFor(Duration duration) {
+    for (; duration > 0ms; duration -= 100ms) {
+      SendPackets(kBulkClass, /*flow_hash=*/7);
+      RunFor(100ms);
     }
   }
 
@@ -137,6 +150,20 @@ TEST_F(FragmentGateTest, DatagramWhoseRestIsQueuedDoesNotTimeOut) {
   writes_per_step_ = SIZE_MAX;
   RunFor(50ms);
   ExpectAllReassembled();
+}
+
+TEST_F(FragmentGateTest, DatagramWhoseRestIsBehindABacklogIsReassembled) {
+  InterruptBulkDatagram();
+  SendBulkPacketsFor(2000ms);
+  FinishBulkDatagram();
+  RunFor(50ms);
+  ExpectAllReassembled();
+}
+
+TEST_F(FragmentGateTest, IncompleteDatagramInABusyChannelTimesOut) {
+  InterruptBulkDatagram();
+  SendBulkPacketsFor(limits().give_up_timeout / 2 + 100ms);
+  EXPECT_EQ(numbers_.size(), packet_number_);
 }
 
 TEST_F(FragmentGateTest, IncompleteDatagramDelaysOnlyItsSourcesOtherFragmentsUntilTheTimeout) {
