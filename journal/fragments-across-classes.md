@@ -35,18 +35,23 @@ A model's independent client, rerun with kernel hosts that send fragments in fou
 | One datagram failed its UDP checksum, and another its reassembly. Connected sockets count their identifications separately, so two classes can overlap datagrams with the same one. That cause is inferred | A first fragment waits while another class has its identification open. This may also be the one failure that was seen earlier, with 900 sockets |
 
 ## The timeout
-An incomplete datagram holds only its own source's packets in other classes, from the 41st fragment on. The wait ends after 500 ms, but 100 to 250 probe periods, in which its channel has delivered nothing. While that delivers other packets,
-the fragment may be behind them, so the wait can be ten times as long, up to half of `hold_timeout`. The campaign's lone fragments showed four wrong guesses:
+An incomplete datagram holds only its own source's packets in other classes, from the 41st fragment on. The egress cannot tell a late fragment from one that will never come, but the ingress ToR can. The held channel keeps requesting
+acknowledgments, and each request has a bit for each class and host (modulo 8) with fragments in custody. While the bit is set, the wait lasts up to `hold_timeout`. Otherwise it ends after 500 ms, but 100 to 250 probe periods.
+
+A model's review found the need for that: with only the timeout, a bulk fragment that the fabric delayed by 1 s lost its datagram, which the first remedy had not. Waiting ten times as long while the channel delivers other packets covered only
+a moving backlog, and made a lone fragment in a busy channel stall for that long, so it was removed.
+
+The campaign's lone fragments showed four wrong guesses:
 
 | Guess | Result |
 |---|---|
 | 500 ms suits every fabric | 10 of 757 seeds, with periods of 1 ms, made no progress in 400 periods |
 | Counting periods makes the timeout proof against stalls | A switch that runs in one period of 100 waited 100 times as long. Now a gap counts, up to half of the timeout |
 | A rack without a trusted route is in an outage | Slow machines have suspect routes most of the time. A recent record from the rack now counts too |
-| Held packets need no MAC address yet | A reconnected host that ignores ARP then waited for both timeouts in turn |
+| Held packets need no MAC address yet | A reconnected host that ignores ARP then waited for both timeouts in turn, in either order |
 
-**Limit:** a datagram is still lost, uncounted, if its next fragment is later than that while both ToRs run, and 64 of another class are waiting. So is one that the host itself spreads within a class.
-The first remedy had no timeout, so it lost no datagram that only the fabric had delayed. Only the ingress ToR can tell a late fragment from one that will never come. Its requests for acknowledgments could say which hosts and classes have fragments in its custody; that was not built.
+**Limits:** the receiver still discards a datagram that the host itself spreads: within a class, or by pausing within it for longer than the timeout beside 64 fragments of another class. The bit is ignored while held packets take half of the awaited
+class's buffer, by default 2,048 or more, since two hosts could otherwise wait for each other with full buffers. A fragment that the fabric delays beyond the timeout at just that time is not covered.
 
 ## Results
 Real processes, 20 Mbit/s links, 6 s, a kernel as the receiver; one run each. The flows offer 30 Mbit/s each, in datagrams of 8 KB unless stated.

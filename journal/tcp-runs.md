@@ -20,9 +20,9 @@ The port's input file stores runs too, in adjacent slots, so it also has one che
 
 ## When
 A run takes at most 50 µs on the fabric's slowest link, as a piece of an elephant does, so there is none below 480 Mbit/s. It also takes at most half of its channel's window, so a path that a fault has slowed gets single packets again.
-Between machines there is none by default: the loss of one of its 22 datagrams would lose it all.
+Between machines it must fit one datagram: the loss of one of 22 would lose it all.
 
-Only TCP from TAP ports makes runs. A stream host's frames are already cut, and a TAP device before Linux 6.2 takes no run of UDP in one write.
+A stream host's frames are already cut, and make [another kind of run](packet-runs.md). A TAP device before Linux 6.2 takes no run of UDP in one write.
 
 ## Results
 Real processes on four cores of a shared virtual machine whose other cores were saturated, so equal runs differ by up to 25%. Each row's two sides ran alternately, unless it has one run.

@@ -24,6 +24,10 @@ bool IsOrphan(const Packet& packet) {
   return packet.is_fragment && packet.flow_hash == kOrphanFlowHash;
 }
 
+size_t GetBitIndex(const Packet& fragment) {
+  return std::countr_zero(GetFragmentBit(fragment.sender, fragment.traffic_class));
+}
+
 // Visits the keys of the sets that `packet` belongs to.
 template <typename Visitor>
 void ForEachOwnKey(const Packet& packet, Visitor visit) {
@@ -77,7 +81,16 @@ bool ClassOrder::TryActivate(Packet* packet) {
   return false;
 }
 
+uint32_t ClassOrder::GetFragmentBits() const {
+  uint32_t bits = 0;
+  for (size_t index = 0; index < fragment_counts_.size(); ++index) {
+    if (fragment_counts_[index] > 0) bits |= uint32_t{1} << index;
+  }
+  return bits;
+}
+
 void ClassOrder::Activate(const Packet& packet) {
+  if (packet.is_fragment) ++fragment_counts_[GetBitIndex(packet)];
   ForEachOwnKey(packet, [&](uint64_t key) {
     Entry& entry = entries_[key];
     ++entry.active_counts[packet.traffic_class];
@@ -86,6 +99,7 @@ void ClassOrder::Activate(const Packet& packet) {
 }
 
 void ClassOrder::Deactivate(const Packet& packet) {
+  if (packet.is_fragment) --fragment_counts_[GetBitIndex(packet)];
   ForEachOwnKey(packet, [&](uint64_t key) {
     Entry& entry = entries_.at(key);
     if (--entry.active_counts[packet.traffic_class] > 0) return;

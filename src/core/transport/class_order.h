@@ -34,6 +34,9 @@ class ClassOrder {
   // For an active packet that leaves its channel.
   void Deactivate(const Packet& packet);
 
+  // The GetFragmentBit of each active fragment.
+  [[nodiscard]] uint32_t GetFragmentBits() const;
+
   // Whether TakeReadyPackets may return any.
   [[nodiscard]] bool has_changed() const { return has_changed_; }
   // Activates the waiting packets that can be, and returns them in order.
@@ -71,6 +74,8 @@ class ClassOrder {
   void RemoveWaitingCount(const Packet& packet);
 
   std::unordered_map<uint64_t, Entry> entries_;
+  // The active fragments, by the index of their GetFragmentBit.
+  std::array<uint32_t, 32> fragment_counts_{};
   // In the order of their acceptance.
   PacketQueue waiting_;
   bool has_changed_ = false;

@@ -99,6 +99,9 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
     DiscardHeld(key, active.window.AdvanceBase(header.base));
   }
   if (header.is_ack_request) {
+    if (const auto& gate = ports_[key.port].gate) {
+      gate->RecordFragmentBits(key.source_rack, header.flow_hash);
+    }
     if (header.is_recall) SealChannel(active, header);
     ScheduleAck(active, context_.now);
   } else {
@@ -528,10 +531,7 @@ void Egress::AdvanceGate(HostPortIndex port) {
     }
     return is_queued;
   };
-  const auto get_cumulative = [&](RackId rack, TrafficClass traffic_class) {
-    return GetChannel({rack, port, traffic_class}).GetCumulative();
-  };
-  ports_[port].gate->EndPeriod({is_rack_alive, has_queued_fragment, get_cumulative});
+  ports_[port].gate->EndPeriod({is_rack_alive, has_queued_fragment});
 }
 
 void Egress::EndPeriod() {

@@ -20,13 +20,6 @@ Duration GetTimeout(const SwitchLimits& limits) {
                   limits.give_up_timeout / 2);
 }
 
-// While the channel delivers other packets, behind which the fragment may be. Only the ingress ToR
-// knows whether it is, so this is also the stall that a lone fragment in a busy channel causes.
-Duration GetBacklogTimeout(const SwitchLimits& limits) {
-  constexpr int kFactor = 10;
-  return std::min(kFactor * GetTimeout(limits), limits.give_up_timeout / 2);
-}
-
 }  // namespace
 
 FragmentGate::FragmentGate(SwitchContext& context, HostPortIndex port)
@@ -92,7 +85,13 @@ bool FragmentGate::TryPassSlowly(Packet* packet) {
     if (packet->is_fragment) RecordFragment(source, *packet);
     return true;
   }
-  if (!source.has_held_packets()) holding_sources_.push_back(&source);
+  if (!source.has_held_packets()) {
+    holding_sources_.push_back(&source);
+    // The packet may have waited for its host's address. The rest leaves time for a request.
+    const Duration wait =
+        std::min(context_.now - packet->queue_time, GetTimeout(context_.limits) / 2);
+    for (Lane& lane : source.lanes) lane.timers.held_time = std::max(lane.timers.held_time, wait);
+  }
   held_packets.PushBack(packet);
   source.lanes[packet->traffic_class].held_count += packet->packet_count;
   return false;
@@ -158,6 +157,26 @@ Packet* FragmentGate::PopPacket(TrafficClass traffic_class) {
   return packet;
 }
 
+bool FragmentGate::IsBufferHeld(TrafficClass traffic_class) const {
+  size_t count = 0;
+  for (const Source* source : holding_sources_) count += source->lanes[traffic_class].held_count;
+  return 2 * count >= context_.limits.egress_buffer;
+}
+
+void FragmentGate::RecordFragmentBits(RackId rack, uint32_t bits) {
+  for (auto entry = sources_.lower_bound({rack, 0});
+       entry != sources_.end() && entry->first.first == rack; ++entry) {
+    for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+      uint32_t source_bits = GetFragmentBit(entry->first.second, index);
+      // Any port can have sent from an address that no host owns.
+      if (entry->first.second == context_.config.addresses.host_count()) {
+        for (HostIndex host = 0; host < 8; ++host) source_bits |= GetFragmentBit(host, index);
+      }
+      entry->second.lanes[index].timers.has_fragment_in_custody = (bits & source_bits) != 0;
+    }
+  }
+}
+
 void FragmentGate::RemoveRack(RackId rack, PacketQueue& packets) {
   for (auto entry = sources_.lower_bound({rack, 0});
        entry != sources_.end() && entry->first.first == rack; entry = sources_.erase(entry)) {
@@ -182,13 +201,10 @@ void FragmentGate::AdvanceTimers(SourceKey key, Source& source, const PortView& 
     if (!lane.is_unfinished) continue;
     Timers& timers = lane.timers;
     (is_alive ? timers.alive_time : timers.outage_time) += elapsed_time;
-    const uint64_t cumulative = view.get_cumulative(key.first, index);
-    if (std::exchange(lane.cumulative, cumulative) != cumulative) {
-      timers.progress_time = timers.alive_time;
-    }
-    if (timers.alive_time - timers.progress_time < GetTimeout(limits) &&
-        timers.alive_time < GetBacklogTimeout(limits) &&
-        timers.outage_time < limits.give_up_timeout) {
+    if (is_alive && source.has_held_packets()) timers.held_time += elapsed_time;
+    const bool is_expected = timers.has_fragment_in_custody && !IsBufferHeld(index);
+    if ((is_expected || timers.held_time < GetTimeout(limits)) &&
+        timers.alive_time < limits.give_up_timeout && timers.outage_time < limits.give_up_timeout) {
       continue;
     }
     if (view.has_queued_fragment(key.first, key.second, index)) {

@@ -18,8 +18,9 @@ namespace suvi {
 // Invariant: once kMaxOvertakingCount fragments have passed a source's least recently advanced open
 // datagram, only that datagram's class passes. A fragment of another class is held, with the later
 // packets of its source and class. So is a datagram with the identification of an open one.
-// No datagram waits to be complete, since its fragments need not
-// fit a buffer or a grant together. A class that sends no further fragment times out.
+// No datagram waits to be complete, since its fragments need not fit a buffer or a grant together.
+// The wait lasts while the ingress ToR's requests say that it has a fragment of that class, and
+// otherwise times out.
 //
 // A source's class is *unfinished* while it has an open datagram, or a fragment that has passed and
 // is not written. That is stored, and the next process waits for a fragment of each such class.
@@ -33,8 +34,6 @@ class FragmentGate {
     std::function<bool(RackId, TimePoint)> is_rack_alive;
     // Whether the port's queues have a fragment of that source and class.
     std::function<bool(RackId, HostIndex sender, TrafficClass)> has_queued_fragment;
-    // Of the channel from that rack.
-    std::function<uint64_t(RackId, TrafficClass)> get_cumulative;
   };
 
   FragmentGate(SwitchContext& context, HostPortIndex port);
@@ -51,6 +50,8 @@ class FragmentGate {
   // For each fragment that has left the gate, once it is written or discarded.
   void FinishFragment(const Packet& fragment);
   [[nodiscard]] size_t CountHeldPackets(RackId rack, TrafficClass traffic_class) const;
+  // For each request from `rack`, with its GetFragmentBit values.
+  void RecordFragmentBits(RackId rack, uint32_t bits);
   // Forgets the sources in `rack`, and appends their held packets to `packets`.
   void RemoveRack(RackId rack, PacketQueue& packets);
   // Do not call it while the host is blocked. The timeout is longer while a rack is not alive.
@@ -80,8 +81,10 @@ class FragmentGate {
     // In which its rack was alive, and in which it was not.
     Duration alive_time{};
     Duration outage_time{};
-    // The alive_time at which its channel last delivered anything.
-    Duration progress_time{};
+    // The part of alive_time in which its source had held packets.
+    Duration held_time{};
+    // The latest request has said that the ingress ToR holds a fragment of the lane.
+    bool has_fragment_in_custody = false;
   };
 
   // One class of a source.
@@ -92,8 +95,6 @@ class FragmentGate {
     size_t unwritten_count = 0;
     bool is_unfinished = false;
     Timers timers;
-    // Of its channel, at the last EndPeriod.
-    uint64_t cumulative = 0;
   };
 
   struct Source {
@@ -122,6 +123,8 @@ class FragmentGate {
   void RecordFragment(Source& source, const Packet& fragment);
   // Call it after any change of the source's open datagrams or unwritten fragments.
   void StoreUnfinishedClasses(Source& source);
+  // Whether held packets take so much of the class's buffer that they may keep a fragment out.
+  [[nodiscard]] bool IsBufferHeld(TrafficClass traffic_class) const;
   void AdvanceTimers(SourceKey key, Source& source, const PortView& view);
 
   SwitchContext& context_;

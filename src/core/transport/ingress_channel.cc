@@ -314,6 +314,7 @@ void IngressChannel::RequestAck() {
   Packet* request = context_.pool.Allocate(Packet::kHeadroom + kMaxVisitedSize);
   DataHeader header = MakeHeader();
   header.is_ack_request = true;
+  if (class_order_ != nullptr) header.flow_hash = class_order_->GetFragmentBits();
   header.is_recall = identity_.is_recalling && !sent_.empty();
   if (header.is_recall) header.sequence = sent_.back()->sequence;
   request->SetOutputWithHeader(PrependDataHeader(destination_.rack, header, request->ip_packet()));

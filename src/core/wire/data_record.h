@@ -26,6 +26,12 @@ inline constexpr uint8_t kRetransmissionFlag = 0x10;
 // fabric uses as much of it as its paths need; see SwitchLimits::sequence_window.
 inline constexpr uint64_t kSequenceWindow = 1 << 18;
 
+// In a request, `flow_hash` has this bit set if the ingress ToR holds fragments of that host and
+// class for the channel's destination; see FragmentGate. Every eighth host has the same bits.
+inline uint32_t GetFragmentBit(HostIndex source, TrafficClass traffic_class) {
+  return uint32_t{1} << (source * kTrafficClassCount + traffic_class) % 32;
+}
+
 struct DataHeader {
   uint32_t flow_hash = 0;
   // Set on the way; the writer leaves it zero.

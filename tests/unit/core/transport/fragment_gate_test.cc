@@ -1,6 +1,5 @@
 // Fragmented datagrams of several classes between two hosts, judged by Linux's rule of reassembly.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -152,17 +151,20 @@ TEST_F(FragmentGateTest, DatagramWhoseRestIsQueuedDoesNotTimeOut) {
   ExpectAllReassembled();
 }
 
-TEST_F(FragmentGateTest, DatagramWhoseRestIsBehindABacklogIsReassembled) {
-  InterruptBulkDatagram();
-  SendBulkPacketsFor(2000ms);
+TEST_F(FragmentGateTest, DatagramThatIsLateBeforeAnotherClassBeginsIsReassembled) {
+  SendFragments(kBulkClass, 0, 0, kFragmentCount / 2);
+  RunFor(10ms);
   FinishBulkDatagram();
-  RunFor(50ms);
+  RunFor(1000ms, kBulkSet);
+  SendTrainingDatagrams(20);
+  RunFor(3000ms, kBulkSet);
+  RunFor(1000ms);
   ExpectAllReassembled();
 }
 
 TEST_F(FragmentGateTest, IncompleteDatagramInABusyChannelTimesOut) {
   InterruptBulkDatagram();
-  SendBulkPacketsFor(limits().give_up_timeout / 2 + 100ms);
+  SendBulkPacketsFor(600ms);
   EXPECT_EQ(numbers_.size(), packet_number_);
 }
 
@@ -196,8 +198,8 @@ TEST(DelayedDatagramTest, DatagramWhoseRestIsBrieflyLateInTheFabricIsReassembled
   DelayedDatagram().ExpectReassembledAfter(50ms);
 }
 
-TEST(KnownIssueTest, DatagramWhoseRestIsVeryLateInTheFabricIsReassembled) {
-  EXPECT_FATAL_FAILURE(DelayedDatagram().ExpectReassembledAfter(1000ms), "position");
+TEST(DelayedDatagramTest, DatagramWhoseRestIsVeryLateInTheFabricIsReassembled) {
+  DelayedDatagram().ExpectReassembledAfter(1000ms);
 }
 
 TEST_F(FragmentGateTest, IncompleteDatagramDelaysNothingOfItsOwnClass) {

@@ -43,6 +43,12 @@ TEST(FragmentCampaignTest, ReconnectedHostIsResolvedWhileItsPacketsAreHeld) {
             std::nullopt);
 }
 
+// The same two waits in the other order, after a restart.
+TEST(FragmentCampaignTest, WaitForTheHostsAddressCountsTowardThatForAFragment) {
+  EXPECT_EQ(RunScenario(GenerateScenario(6'600'934, ScenarioVariant::kCrashes)).violation,
+            std::nullopt);
+}
+
 TEST(RunsCampaignTest, FindsNoViolation) {
   const CampaignTotals totals = RunCampaign(
       {.seed_count = 2 * kSeedsPerTest, .variant = ScenarioVariant::kRuns, .max_failure_count = 1});
