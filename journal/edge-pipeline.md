@@ -57,6 +57,35 @@ One fabric runs several builds, each on an equal share of its switches, so all s
 
 The EPYC runs lost 9.5 core-seconds to the hypervisor in the first, and 0.3 in the next two together.
 
+The first two rows together, in other work:
+
+| Work | Before | After |
+|---|---|---|
+| Saturated `small` on 4 Xeon cores, user µs a packet in half of the ToRs, four runs | 1.30, 1.43, 1.47, 1.61 | 1.24, 1.35, 1.43, 1.56 |
+| Three permutation steps on `small`, ms; simulated, mean of six seeds | 265.86 | 265.86 |
+| p99 of flows up to 15 KB in `storage` at 80%, and in `rpc` at 50%, ms; likewise | 8.92; 4.250 | 8.95; 4.253 |
+
+With all changes, and with the vector shares of the same days, in alternating swings of 4 pods on the Xeon. At most 0.02 core-seconds were stolen in each:
+
+| | 0.4.0 | af4bbbe3 | 0a35caa3 |
+|---|---|---|---|
+| ToRs' user time, µs a packet | 4.12, 3.75, 4.21 | 5.40, 4.88, 5.03 | 4.53, 4.48, 4.95 |
+| A ToR's anonymous and shared memory, MB | 6.7 | 7.6 to 8.0 | 7.6 |
+
+So a ToR still takes more of both than in 0.4.0. Its two huge pages of heap and one of custody are 6 MB in each.
+
+## Tried without a commit
+
+Each is a line or two, measured on the Xeon only. The first four ran on 7 pods with a noise of 1%.
+
+| Change | ToRs' user time | Remark |
+|---|---|---|
+| Reads of 20 KB from a stream port, not 44 | +0.3% | 0.4 MB less in the input files. A late batch has less input that is already dated |
+| Loading the next frame from an input file at once | +0.9% | |
+| No `WorkingSet` | -0.8% | It stays for the EPYC, where the lines that it lists took about 270 ns a packet. Its gain there is unconfirmed |
+| No load of the live packets at a wake-up | -0.8% | |
+| **Link-time optimization** | -1.7, -2.3%; with wider inlining -2.6% | It has never been active: the project's `-fno-lto` disables the linker plugin despite the later `-flto=auto`, so the earlier figures for it measured only `-O3` and `-fno-plt`. A link would take 100 CPU-seconds rather than 0.5, and the kill tests have not run on such a build |
+
 ## Wrong guesses
 
 - **That a batch is small, and its fixed cost dominates.** Most packets arrive in batches of over 80, where whatever was fetched at the wake-up is gone before it is needed.

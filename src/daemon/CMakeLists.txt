@@ -12,8 +12,9 @@ if(NOT (CMAKE_BUILD_TYPE STREQUAL "Release" AND CMAKE_CXX_COMPILER_ID STREQUAL "
   return()
 endif()
 
-# The packet path crosses these libraries, so the switch is optimized as a whole; see
-# journal/switch-cost.md. Other programs link the ordinary code in the same objects.
+# The packet path crosses these libraries, so they are compiled for link-time optimization. That is
+# off, because the project's -fno-lto disables the linker plugin. It would save 2% of a ToR's user
+# time; remove that option here once the kill tests pass without it. See journal/edge-pipeline.md.
 set(modules
   base wire custody runtime gateway link routing balance transport switch scheduler emulation)
 foreach(module ${modules})
