@@ -52,6 +52,7 @@ Training jobs on `small`, three steps with dependent exchanges, in ms:
 
 The ranges are over several variants of the hop choice. In the last row every 30 KB flow was a false alarm, and so stayed whole. The limit is now 16 KB, which keeps 89% of small storage writes whole, as the learned value did.
 The training class is cut from its second packet, and every class learns for itself. Remembering which pairs of hosts carry elephants might help unmarked jobs with tiny flows, and was not built.
+Unmarked, the first row takes 401 ms against `spray`'s 394, and 386 with `elephant_threshold: 3KB`. Its flows look exactly like the small storage writes that must stay whole.
 
 ## Short flowlets
 

@@ -43,7 +43,7 @@ So priority on links alone gains nothing: the wait is at the host ports.
 | Real, 4 shared cores, 10 Mbit/s, `--duration 4` | **1.17 to 1.26** | **1.40 to 1.50** | 1.73 to 1.85 | 0.70 to 0.80 | 2.9 to 3.5 |
 
 What remains is added to each exchange. In the last setup a training flow takes 23 ms alone and 26 to 28 ms beside storage: 0.8 ms more until its last send, 1.3 to 2.3 ms more for that packet, and 0.8 to 1.9 ms more for the notice. Those runs had no priority inversion.
-The cause is not established. Two guesses failed:
+The cause was [found later](classes-at-the-edge.md#who-pays-for-passing). Two guesses failed:
 
 | Guess | Test | Result |
 |---|---|---|
@@ -54,3 +54,4 @@ The cause is not established. Two guesses failed:
 
 In 40 random runs with classes on small fabrics, most with a kill, cut, pause or loss, no promise failed and no job was below its bound. With a minimum share of 1% at 2 Mbit/s, bulk flows waited 42 s behind a training flow and completed.
 The 58-byte notice of one of them took 4.8 s, because a class must earn 4 KB before its turn.
+A quantum of 128 bytes ends that, but a burst of 100 training packets then meets a full bulk packet, which `LinkQueueTest` forbids; it was not kept. The quantum must follow the size of the waiting packet, which the scheduler does not know.

@@ -20,4 +20,6 @@ The earlier request only shortens the time in which the first open row applies. 
 | `stale-state` 7000408 | Every packet is delivered and confirmed, but a transit switch still holds stale copies. It runs once in 12 P and sends two or three in each run, while the ingress has retransmitted 260. Its stalls do not count towards the copies' timeouts | The fabric becomes idle with three times the deadline, and not with twice. 0.4.0 passes this seed. Why the ingress retransmits so often was not established, and no fix was tried |
 | 2000067025 | Three links of a switch go down together. The only other path has a link that has just drained a delay of 15 P, and keeps its grade for 3 P of probation, so acknowledgments take a cut link as the last resort | The campaign checks 6.4 P after the cut. A check at 8, 9 or 10 P passes, so the promise holds. Lowering the grade during probation would flood each run of a slow switch |
 
+`default` 77004934 and `slow-checks` 281 are late lone packets on slow machines too; they were not traced. `stale-state` 862 was late once, and no longer is.
+
 - **Test:** `KnownIssueTest.ListedCampaignSeedsMeetTheirDeadlines`.

@@ -12,4 +12,8 @@
 | `graphs`, 1,500 from 70000, every packet sampled | 5 under steady load, 9 after it | 1 and 11 |
 | `clos`, 600 from 70000; `detours`, 250 | 0 | 0 |
 
+Later, those seeds passed. Of 1,000 from 90000, one failed after its load had ended, and 90723 failed for seconds, with 13 of 24 seeds of the simulator. After a pod's outage, its backlog took over a quarter of an aggregation switch's uplinks in a lower class.
+The other traffic there then ignores the probes, and split evenly between hops at 98 and 81%. The switch advertised 81%, which kept the ToR off its cold plane. Advertising the fast hop's load from a slow weight of 0.5, 0.75 or 0.9 on
+left 10, 7 and 8 of the 24, and was not kept. A fix probably needs a load for each class in the probes.
+
 - **Test:** `UnequalPathsTest.SlowHopIsNotFilledWhileAFastHopHasRoom`. `test_balance_holds_among_unequal_delays` is expected to fail.

@@ -50,9 +50,12 @@ def test_simulation_without_a_result_is_a_failure(tmp_path):
     assert process.stdout.endswith("2 of 2 seeds failed\n")
 
 
-@pytest.mark.xfail(strict=False,
-                   reason="a link averages over 90% in 2 seeds of 1,000, which any change moves")
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a backlog's lower class hides a full link from the other traffic")
 def test_balance_holds_among_unequal_delays(tmp_path):
-    for seed in (20049, 30319, 10117):
-        process = run_sweep(SUVI, tmp_path, "--family=delays", "--seeds=1", f"--first-seed={seed}")
+    program = tmp_path / "suvi"
+    # This fabric fails with half of the simulator's seeds, and the first one ends the test.
+    for seed in range(1, 17):
+        write_program(program, f'exec {shlex.quote(str(SUVI))} "$@" --seed={seed}')
+        process = run_sweep(program, tmp_path, "--family=delays", "--seeds=1", "--first-seed=90723")
         assert "balance failed" not in process.stdout

@@ -47,10 +47,11 @@ TEST(CampaignSeedTest, RetransmissionPassesLinksWithUnknownSizeLimits) {
 
 // A small change of the core can make any one seed pass, so the issue is open until all do.
 TEST(KnownIssueTest, ListedCampaignSeedsMeetTheirDeadlines) {
-  const std::vector<uint64_t> slow_checks_seeds = {10'893, 1'200'099'173, 2'020'089'313,
-                                                   6'300'000'753, 9'501'028'815};
+  const std::vector<uint64_t> slow_checks_seeds = {281,           10'893,        1'200'099'173,
+                                                   2'020'089'313, 6'300'000'753, 9'501'028'815};
   const bool has_violation = std::ranges::any_of(slow_checks_seeds, HasSlowChecksViolation) ||
-                             HasViolation(2'000'067'025) || HasStaleStateViolation(7'000'408);
+                             HasViolation(77'004'934) || HasViolation(2'000'067'025) ||
+                             HasStaleStateViolation(7'000'408);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
 }
 
