@@ -161,9 +161,13 @@ std::vector<SwitchId> InterleaveByCpu(const Fabric& fabric,
 
 void SpawnSwitches(const Fabric& fabric, const std::vector<SwitchId>& switches,
                    const StartOptions& options) {
+  // Switches that open their sockets at once. A longer queue for the directory's lock makes each
+  // of them sleep for it; see journal/fabric-start.md.
+  constexpr size_t kMaxStartingCount = 64;
   RunOnThreads(
-      CountStartThreads(switches.size()), switches.size(),
+      std::min(CountStartThreads(switches.size()), kMaxStartingCount), switches.size(),
       [&](size_t index) {
+        if (index >= kMaxStartingCount) WaitForSocket(fabric, switches[index - kMaxStartingCount]);
         fabric.GetProcess(switches[index]).Spawn(fabric.MakeSpawnOptions(switches[index]));
       },
       [&](size_t index) {

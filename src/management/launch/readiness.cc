@@ -15,6 +15,8 @@ namespace {
 // Switches whose problems an error message lists.
 constexpr size_t kMaxListedSwitchCount = 8;
 constexpr std::chrono::seconds kSocketTimeout{60};
+// A switch needs milliseconds.
+constexpr std::chrono::milliseconds kSingleSocketTimeout{500};
 // A neighbor that is being restarted with the same new files has this long to agree.
 constexpr std::chrono::seconds kMismatchTimeout{5};
 
@@ -101,6 +103,15 @@ std::string FindReadinessProblem(const Fabric& fabric, SwitchId id) {
     return fmt::format("has routes to {} of {} racks", rack_count, topology.addresses.rack_count());
   }
   return counters.is_in_restart_fallback.Get() != 0 ? "is still in restart fallback" : "";
+}
+
+void WaitForSocket(const Fabric& fabric, SwitchId id) {
+  const SwitchProcess process = fabric.GetProcess(id);
+  WaitUntil(kSingleSocketTimeout, [&] {
+    // The lookup of a missing socket delays the other switches, so it comes last.
+    if (fabric.GetSharedState(id).counters().version_number.Get() == 0) return false;
+    return FindSocketProblem(fabric, id).empty() || !process.IsAlive();
+  });
 }
 
 void WaitForSockets(const Fabric& fabric, const StartOptions& options) {
