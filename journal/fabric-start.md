@@ -22,19 +22,22 @@ Now a port only creates its file and binds its socket. A marker file tells a sta
 
 `up` had a lock of its own: its 32 threads mapped, filled and unmapped each state file in one address space. They now write only the pages that are not zero, with `pwrite`.
 
-Seconds of single runs on 32 cores, in order. *New* memory had never been touched since the virtual machine's boot. The host withheld under 1% of the CPU time, except in the first run (3%, under a profiler).
+Seconds of single runs on 32 cores, in order. *New* memory had never been touched since the virtual machine's boot. The host withheld under 1% of the CPU time, except in the first run (3%, under a profiler) and the last series (1.4%).
 
-| Version | Files end | Ports end | Ready | Ready, on new memory |
-|---|---|---|---|---|
-| Before | 2 | 11 | 17.5 | 30.3 |
-| At most 64 switches open their ports at once | | | | 30.5 |
-| At most 16; the run also removed an earlier fabric for 2 s | 4 | 11.5 | 17.3 | |
-| At most 64, and no huge page for custody | 2 | 10 | 15.9 | |
-| At most 64, no missing names, and `pwrite` | 1 | 3 | 8.9 | 13.9 |
-| **The same without a limit** | 1 | 3 | **8.4** | |
+| Version | Files end | Ports end | Ready | On new memory: ports end | Ready |
+|---|---|---|---|---|---|
+| Before | 2 | 11 | 17.5 | 21 | 30.3 |
+| At most 64 switches open their ports at once | | | | 20 | 30.5 |
+| At most 16; the run also removed an earlier fabric for 2 s | 4 | 11.5 | 17.3 | | |
+| At most 64, and no huge page for custody | 2 | 10 | 15.9 | | |
+| **At most 64, no missing names, and `pwrite`** | 1 | 3 | **8.9** | 5.6 | **13.9** |
+| The same without a limit | 1 | 3 | 8.4 | | |
+| The same, with later changes of the switches | | | 10.4, 8.9 | 6.8 | 15.8 |
 
-The last two rows also have a cheaper flood and a quarter less of state files. **The wrong guess was a lock convoy**, which a limit on the starting switches would have ended. It gained nothing, and is removed; the commit
-"Take the directory's lock less often while a fabric starts" has it. A test program with the same calls showed only 1.46 s against 0.39 s for 32,768 ports, because its processes never leave a core idle.
+The last three rows also have smaller link tables and state files. In the last one, 512 and 1,024 racks took 2.1 and 4.2 s, so the start grows with **the power 1.04 to 1.16** of the links.
+
+**The first guess was a lock convoy**, which a limit on the starting switches would have ended. Alone it gained nothing, so it was removed once the lookups were gone. That was wrong too: on new memory, 75 of the newest 250 tasks then slept for the lock,
+against 11 with the limit. So it is back; that rests on one run of each. A test program with the same calls showed only 1.46 s against 0.39 s for 32,768 ports, perhaps because it leaves no core idle.
 
 | Not built | Why |
 |---|---|

@@ -10,7 +10,7 @@
 | Cause | Change | Its own gain |
 |---|---|---|
 | `run` needed 34,292 descriptors, and the limit was 20,000 | Each thread of hosts has its own descriptor table, as in the port holders | It runs, with about 1,700 for each table |
-| A ToR asked `sock_diag` twice about each new connection, and each query walks all Unix sockets | The socket's namespace cookie, and a query that the kernel refuses at once | The walks took 237 CPU s of the first full run. They saturated 32 cores for over 12 s before its traffic |
+| A ToR asked `sock_diag` twice about each new connection, and each query walks all Unix sockets | The socket's namespace cookie, and a query that the kernel refuses at once | The walks took 237 CPU s of the first full run, and saturated 32 cores before its traffic. In the next, 3 cores were busy then |
 | One thread parsed the flow file | Blocks of 512 KB are parsed at once, and committed in order | 10 million rows on 4 shared cores: 4.5 to 3.2 s, for 45% more CPU time |
 | One thread formatted it | The same for ranges of rows; permutations are drawn in compact arrays | The file is byte-identical |
 | The balance verdict searched from each rack in each window, three times | One search serves 64 racks, as bits of a mask | Together with the next two rows, `report` of 4 million flows on 4 cores: 9.4 to 5.3 s, with the same summary |
@@ -26,14 +26,14 @@ On a virtual machine, page faults were the largest serial cost: 19 CPU s for the
 
 ## Result on 32 cores
 
-One run each. The roofline is the command's files at 1 GB/s, at which one thread filled the page cache here, or its CPU time over the cores if that is more.
+Of the two complete runs below; `simulate` ran once. The roofline is the command's files at 1 GB/s, at which one thread filled the page cache here, or its CPU time over the cores if that is more.
 
 | Command | Wall s | CPU s | Peak GB | Roofline, s | What remains |
 |---|---|---|---|---|---|
-| `workload` | 8.1 | 19 | 2.0 | 1.6 | One sequence of random numbers draws all permutations, so a seed keeps its file |
+| `workload` | 8.1, 9.0 | 19, 21 | 2.0 | 1.6 | One sequence of random numbers draws all permutations, so a seed keeps its file |
 | `run`, until it connects | About 14 | About 45 | | 1.6 | Page faults, and the check of the ids |
 | `run`, after the traffic | About 32 | About 100 | 10.0 | 5.6 | Half is the writing of 5.6 GB to the disk, with `fsync` |
-| `report` | 20.8 | 112 | 9.1 | 5.6 | Serial passes over the flows and the evidence |
+| `report` | 20.8, 24.8 | 112, 111 | 9.1 | 5.6 | Serial passes over the flows and the evidence |
 | `simulate` of the start and one packet | 13.1 | 87 | | 5.4, on its 16 threads | The delivery of datagrams is serial |
 
 ## The swing
@@ -45,9 +45,10 @@ One run each. The roofline is the command's files at 1 GB/s, at which one thread
 | 8 pods on 4 shared cores, P = 0.4 s, 600 kbit/s | 24 million; 0 | Five pass | | 407 | 2.1 P | |
 | All 64 pods, a random ToR restarted | 149 million; 0 | Four pass; `fallback` not exercised | 57 | 4,416 | 4.4 P | 0.7% |
 | The same at P = 0.4 s and 600 kbit/s, for 160 s | | Not finished after 270 s; no result | | | | 34% |
+| **All 64 pods, the busiest ToR restarted**, and later changes of the switches | 149 million; 0 | **Five pass** | **50.8** | 3,712 | 4.5 P | 0.1% |
 
-`fallback` compares two sampled packets of one flow, and the restarted ToR had too few. So the script now restarts the busiest one, at its peak. `balance` passes because no link was over 90% beside a cold path;
-with a fault every 6 s, it judged no single window. The longest delivery gap, 14.8 s, is about the longest outage that the script can draw (15 P) and a failover.
+`fallback` compares two sampled packets of one flow, and the restarted ToR had too few. So the script now restarts the busiest one, at its peak. That gave only two comparisons, so another seed may still give none. `balance` passes because no link was over 90% beside a cold path;
+with a fault every 6 s, it judged no single window. The longest delivery gaps were 14.8 and 11.8 s, with a ToR dead for 8 s.
 
 All 64 pods on 4 shared cores at P = 2 s were overloaded: no flow had completed after 123 s, and the run was stopped. The switches' memory grows by 13 GB with the first packets, as each ToR reaches every host.
 
