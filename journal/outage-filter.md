@@ -36,6 +36,36 @@ its only hop to some rack, and the other confirms that report on arrival. The wi
 The first design ended the withholding whenever a rack lacked a live hop. One paused ToR beside a dead plane would then release all R entries. They now wait for as long as the budget needs for a change from every switch, up to 25 P and `hold_timeout`.
 That time is zero where the links are fast for the fabric's size, and nothing is withheld there.
 
+## Results
+
+The filter alone, in single runs under `perf`, without the heartbeat threads. The stolen time was 90 and 54 s, including each start.
+
+| A plane lost | 1,024 racks | 2,048 |
+|---|---|---|
+| CPU s above idle: before; after | 167; 24 | 526; 48 |
+| Periods to settle: before; after | Over 72; 12 | Over 72; 12 |
+
+With [the runs of racks](rack-runs.md) too, on **4 cores that a build and tests shared**, in single runs with all threads. The cores saturate during a start and a failure, which adds work, and more for larger fabrics. Idle was measured 16 P after the start.
+
+| Racks | 512 | 1,024 | 2,048 | Exponent |
+|---|---|---|---|---|
+| P, s | 0.25 | 0.5 | 1 | |
+| Start: s; CPU s | 6.3; 19 | 14; 48 | 63; 230 | **1.66; 1.80** |
+| Memory, GB: anonymous; files | 3.8; 2.8 | 7.6; 5.5 | 19.8; 11.6 | 1.18; 1.03 |
+| MB of each ToR; aggregation switch; spine | 4.5; 3.4; 2.6 | 4.7; 3.7; 3.3 | 6.5; 5.0; 5.4 | |
+| Idle CPU s in each period: then; after the spine's loss | 0.25; 0.24 | 0.60; 0.49 | 1.53; 1.06 | **1.32**; 1.06 |
+| A spine lost: CPU s in 28 P; above idle; P to settle | 8.6; 1.8; 8 | 15; 1.3; 8 | 38; 8.3; 16 | 1.07; 1.10 |
+| A pod lost: the same in 56 P | 30; 16; 44 | 57; 24; 44 | 157; 81; 48 | 1.20; 1.17 |
+| A plane lost: the same | 17; 4.5; 16 | 40; 13; 24 | 92; 40; 40 | **1.23; 1.59** |
+| Down transitions of healthy links | 6 | 5 | 0 | |
+
+At 2,048 racks the plane's loss had a second peak from 32 to 40 P, whose cause was not found. The run on 32 cores had none.
+**4,096 racks have not started.** One attempt at the whole series on 32 cores first touched 90 GB, had 9,300 s of stolen time in 700 s, and printed nothing. A second one in that machine, with 5,500 s of stolen time, had 6,396 of 6,400 switches at their barrier after 70 s. By extrapolation that size needs about 80 GB.
+
+With four planes, 2,048 racks and 2,560 packets/s on those 4 cores, the longest delay after a plane's loss fell from 7.3 P to 1.5 P. The switches used at most 3.1 cores, against 1.8 before the fault.
+
+In the campaign, 44% of 1,500 default seeds withhold some outage, 39% of `moves` and 58% of `apply`. None failed (**simulated**).
+
 ## Limits
 
 - A rack that stays unreachable beside a dead plane still releases R entries, once. Its last resort then comes up to 25 P later, and its packets are given up later by the time that those entries take.
