@@ -227,3 +227,14 @@ def test_an_option_of_another_workload_is_refused(make_fabric):
     result = run_suvi("workload", "storage", "--steps=2", "--topology", fabric.topology,
                       expected_status=2)
     assert "--steps does not apply" in result.stderr
+
+
+def test_a_run_reports_the_time_that_its_flow_file_takes(fabric):
+    path = fabric.directory / "flows.fifo"
+    os.mkfifo(path)
+    with fabric.spawn("run", "--flows", path, "--output-dir", fabric.directory / "result",
+                      stderr=subprocess.PIPE) as process:
+        try:
+            assert process.stderr.readline().startswith("reading the flows: ")
+        finally:
+            process.kill()
