@@ -50,8 +50,9 @@ The campaign's lone fragments showed four wrong guesses:
 | A rack without a trusted route is in an outage | Slow machines have suspect routes most of the time. A recent record from the rack now counts too |
 | Held packets need no MAC address yet | A reconnected host that ignores ARP then waited for both timeouts in turn, in either order |
 
-**Limits:** the receiver still discards a datagram that the host itself spreads: within a class, or by pausing within it for longer than the timeout beside 64 fragments of another class. The bit is ignored while held packets take half of the awaited
-class's buffer, by default 2,048 or more, since two hosts could otherwise wait for each other with full buffers. A fragment that the fabric delays beyond the timeout at just that time is not covered.
+**Limits:** the receiver still discards a datagram that the host itself spreads: within a class, or by pausing within it for longer than the timeout beside 64 fragments of another class. The bit is ignored while the awaited channel has held
+packets too. A restarted ingress ToR sends nothing new in such a channel, so two hosts of a rack can wait for each other, and only the timeout ends that, at the cost of a datagram. **Wrong guess:** that only a full buffer stops a channel.
+With that rule, 3 of 2,000 seeds of `apply` hung until `hold_timeout`.
 
 ## Results
 Real processes, 20 Mbit/s links, 6 s, a kernel as the receiver; one run each. The flows offer 30 Mbit/s each, in datagrams of 8 KB unless stated.

@@ -157,12 +157,6 @@ Packet* FragmentGate::PopPacket(TrafficClass traffic_class) {
   return packet;
 }
 
-bool FragmentGate::IsBufferHeld(TrafficClass traffic_class) const {
-  size_t count = 0;
-  for (const Source* source : holding_sources_) count += source->lanes[traffic_class].held_count;
-  return 2 * count >= context_.limits.egress_buffer;
-}
-
 void FragmentGate::RecordFragmentBits(RackId rack, uint32_t bits) {
   for (auto entry = sources_.lower_bound({rack, 0});
        entry != sources_.end() && entry->first.first == rack; ++entry) {
@@ -202,7 +196,10 @@ void FragmentGate::AdvanceTimers(SourceKey key, Source& source, const PortView& 
     Timers& timers = lane.timers;
     (is_alive ? timers.alive_time : timers.outage_time) += elapsed_time;
     if (is_alive && source.has_held_packets()) timers.held_time += elapsed_time;
-    const bool is_expected = timers.has_fragment_in_custody && !IsBufferHeld(index);
+    // Held packets can stop their channel, as after a restart of its ingress ToR, which sends
+    // nothing new until they are resolved. Two hosts of a rack could then wait for each other.
+    const bool is_expected =
+        timers.has_fragment_in_custody && CountHeldPackets(key.first, index) == 0;
     if ((is_expected || timers.held_time < GetTimeout(limits)) &&
         timers.alive_time < limits.give_up_timeout && timers.outage_time < limits.give_up_timeout) {
       continue;

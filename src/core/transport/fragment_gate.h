@@ -123,8 +123,6 @@ class FragmentGate {
   void RecordFragment(Source& source, const Packet& fragment);
   // Call it after any change of the source's open datagrams or unwritten fragments.
   void StoreUnfinishedClasses(Source& source);
-  // Whether held packets take so much of the class's buffer that they may keep a fragment out.
-  [[nodiscard]] bool IsBufferHeld(TrafficClass traffic_class) const;
   void AdvanceTimers(SourceKey key, Source& source, const PortView& view);
 
   SwitchContext& context_;

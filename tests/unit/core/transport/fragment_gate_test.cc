@@ -1,5 +1,6 @@
 // Fragmented datagrams of several classes between two hosts, judged by Linux's rule of reassembly.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -190,6 +191,27 @@ class DelayedDatagram : public FragmentGateTest {
     ExpectAllReassembled();
   }
 
+  // Another source's packets are held in the class of the late datagram.
+  size_t MeasureDistanceBesideHeldPackets() {
+    const Ipv4Address other_address =
+        source_.process->context.config.addresses.GetHostAddress({0, 0});
+    InterruptBulkDatagram();
+    source_address_ = other_address;
+    const int first_number = packet_number_ + 1;
+    SendFragments(kControlClass, next_id_++, 0, 1);
+    RunFor(10ms);
+    for (int count = 0; count < 10; ++count) {
+      SendFragments(kBulkClass, next_id_++, 0, kFragmentCount);
+    }
+    RunFor(50ms);
+    ids_.erase(ids_.find(first_number), ids_.end());
+    source_address_ = 0;
+    FinishBulkDatagram();
+    RunFor(1000ms, kBulkSet);
+    RunFor(2000ms);
+    return GetMaxDistance();
+  }
+
  private:
   void TestBody() override {}
 };
@@ -200,6 +222,11 @@ TEST(DelayedDatagramTest, DatagramWhoseRestIsBrieflyLateInTheFabricIsReassembled
 
 TEST(DelayedDatagramTest, DatagramWhoseRestIsVeryLateInTheFabricIsReassembled) {
   DelayedDatagram().ExpectReassembledAfter(1000ms);
+}
+
+TEST(KnownIssueTest, LateDatagramInAChannelWithHeldPacketsIsReassembled) {
+  const size_t distance = DelayedDatagram().MeasureDistanceBesideHeldPackets();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(distance, 64), "distance");
 }
 
 TEST_F(FragmentGateTest, IncompleteDatagramDelaysNothingOfItsOwnClass) {

@@ -49,6 +49,11 @@ TEST(FragmentCampaignTest, WaitForTheHostsAddressCountsTowardThatForAFragment) {
             std::nullopt);
 }
 
+TEST(FragmentCampaignTest, TwoHostsOfARestartedTorDoNotWaitForEachOtherForGood) {
+  EXPECT_EQ(RunScenario(GenerateScenario(8'800'837, ScenarioVariant::kApply)).violation,
+            std::nullopt);
+}
+
 TEST(RunsCampaignTest, FindsNoViolation) {
   const CampaignTotals totals = RunCampaign(
       {.seed_count = 2 * kSeedsPerTest, .variant = ScenarioVariant::kRuns, .max_failure_count = 1});
