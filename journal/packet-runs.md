@@ -39,4 +39,22 @@ So runs cost small flows 2.6% of their p99 where CPU time is free. Each link sto
 `--variant runs` repeats packets' headers and forces runs of up to 63 on links of any rate. It found that each restart of a ToR let its buffers grow by a run, also a TCP run: the recovery took the part of a run beyond the ingress buffer for the legacy of a larger configuration.
 
 ## Results
-Real processes on four shared cores, `bench/link_capacity.py`, one run each: saturated `small` took 7.4 µs of the switches' CPU time for each packet without runs, 5.2 with them, and 6.0 in 0.4.0.
+Real processes on eight cores of a shared virtual machine, by `bench/link_capacity.py`; each row's sides ran alternately, three times. No figure is from a quiet machine, or from 32 cores.
+
+| Saturated `small` | Gbit/s | The switches' µs for each packet |
+|---|---|---|
+| Without runs; with runs of 21 | 14.0, 12.8, 11.0; 17.7, 16.7, 13.6 | 5.6 to 7.3; 4.2 to 5.5 |
+| 0.4.0; now | 16.0, 15.3, 14.2; 18.0, 17.8, 17.7 | 4.9 to 5.5; 4.1 to 4.2 |
+| A mesh with the same sockets and no protocol | 31.4, 28.4, 29.5 | 2.3 to 2.6 |
+
+| Storage at 80% of 1 Gbit/s, with 10 ms probes | On schedule | Small flows' p99, ms | µs for each packet |
+|---|---|---|---|
+| Without runs | 0.76 to 0.85 | 98 to 190 | 5.6 to 6.8 |
+| Runs of 4, the default | 0.98 to 0.99 | 51 to 67 | 4.4 to 5.4 |
+| Runs of 12 | 0.98 to 1.00 | 31 to 74 | 3.8 to 5.4 |
+| 0.4.0; now | 0.89 to 1.00; 0.85 to 1.00 | 20 to 79; 24 to 92 | 4.7 to 5.1; 4.7 to 5.3 |
+
+So runs gain 1.25 to 1.3 times by themselves, but single packets had become 15 to 25% dearer since 0.4.0. A saturated fabric carries 1.2 times as much as then, which is 60% of the mesh where the target is 90%. Storage traffic gains nothing over 0.4.0.
+
+In a saturated profile on four cores, the switches' kernel time is 53% of all, their user time 30%, and the hosts take 16%. 90% of the mesh allows the switches 2.7 µs, and at that split their kernel time alone is 2.7. Of the switches' time, the copy into custody and
+its checksum take 4.7%, joining the frames 1.1%, and the copies of an egress whose arena is full 2%. The other user time is spread thinly, and no function has 1%.

@@ -54,3 +54,14 @@ Five minimal relays in a chain reach 22.5 Gbit/s on the same cores: 1.4 ns of CP
 
 So the kernel alone takes nearly twice the relays' whole time for the same four sockets, mostly in copies and in clearing pages. The likely cause, which was not measured, is the cache: a relay forwards one segment at once through one buffer,
 while a switch waits for the link's delay and its batch with megabytes in flight. A smaller `ingress_buffer` did not help (6.2 Gbit/s with 384 packets), nor did a `batch_interval` of 50 µs or 1 ms (6.4 and 7.4).
+
+A later measurement, on four cores of a faster shared machine, three times alternately: 8.7 to 10.1 Gbit/s in 0.4.0, 12.2 to 14.5 now, and 29 to 35 through the relays. That is 1.4 times, and 41%. Of the switches' CPU time:
+
+| Work | % |
+|---|---|
+| Link sends, of which allocating and clearing pages are a large part; link receives | 29; 18 |
+| TAP writes; reads | 9; 4 |
+| The copy and checksum into the port's file; into custody | 5; 6 |
+
+**Wrong guess:** that the double copy, or the megabytes in flight, explain the gap. Bypassing the port's file could gain 5% at most, and only without a backlog, so it was not built. Less in flight made it slower, with the cores as busy: one run each gave
+8.5 Gbit/s by default, 6.8 with send buffers of 1 MB, 3.6 with 256 KB, and 4.3 with an `ingress_buffer` of 256. Smaller batches cost more than warmer buffers save.
