@@ -14,8 +14,10 @@ namespace suvi {
 // often as a BatchScheduler allows: system calls and wake-ups, not packets, are its cost.
 class HostLoop {
  public:
-  // `phases` are as for BatchScheduler.
-  HostLoop(Duration batch_interval, BatchCycle cycle);
+  // `cycle` is as for BatchScheduler. Run pins its thread to `cpu`, if that is set.
+  HostLoop(Duration batch_interval, BatchCycle cycle, std::optional<int> cpu = std::nullopt);
+
+  [[nodiscard]] std::optional<int> cpu() const { return cpu_; }
 
   // Call before Run.
   void AddConnection(HostConnection connection, Rate link_rate);
@@ -39,6 +41,7 @@ class HostLoop {
 
   Duration batch_interval_;
   BatchCycle cycle_;
+  std::optional<int> cpu_;
   std::vector<Rate> link_rates_;
   FileDescriptor wake_event_;
   std::atomic<bool> is_wake_pending_ = false;
