@@ -7,7 +7,6 @@
 
 #include "base/errors.h"
 #include "base/system_time.h"
-#include "management/launch/cpu_assignment.h"
 
 namespace suvi {
 namespace {
@@ -23,10 +22,9 @@ void PollUntil(std::span<pollfd> descriptors, TimePoint deadline) {
 
 }  // namespace
 
-HostLoop::HostLoop(Duration batch_interval, BatchCycle cycle, std::optional<int> cpu)
+HostLoop::HostLoop(Duration batch_interval, BatchCycle cycle)
     : batch_interval_(batch_interval),
       cycle_(std::move(cycle)),
-      cpu_(cpu),
       wake_event_(CheckSystemCall(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
       descriptors_{{wake_event_.get(), POLLIN}},
       buffer_(HostConnection::kBufferSize) {}
@@ -45,7 +43,6 @@ void HostLoop::Wake() {
 void HostLoop::Run(const std::stop_token& stop_token) {
   // The connections' descriptors are valid only in this thread.
   const absl::Cleanup close_connections = [this] { connections_.clear(); };
-  if (cpu_) SetAllowedCpus({*cpu_});
   // The default slack of 50 us is as long as the shortest batch interval.
   prctl(PR_SET_TIMERSLACK, 1000);
   // A wake-up then preempts no switch, which doubles the goodput of overloaded cores; see

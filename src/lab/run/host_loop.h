@@ -14,10 +14,8 @@ namespace suvi {
 // often as a BatchScheduler allows: system calls and wake-ups, not packets, are its cost.
 class HostLoop {
  public:
-  // `cycle` is as for BatchScheduler. Run pins its thread to `cpu`, if that is set.
-  HostLoop(Duration batch_interval, BatchCycle cycle, std::optional<int> cpu = std::nullopt);
-
-  [[nodiscard]] std::optional<int> cpu() const { return cpu_; }
+  // `phases` are as for BatchScheduler.
+  HostLoop(Duration batch_interval, BatchCycle cycle);
 
   // Call before Run.
   void AddConnection(HostConnection connection, Rate link_rate);
@@ -41,7 +39,6 @@ class HostLoop {
 
   Duration batch_interval_;
   BatchCycle cycle_;
-  std::optional<int> cpu_;
   std::vector<Rate> link_rates_;
   FileDescriptor wake_event_;
   std::atomic<bool> is_wake_pending_ = false;

@@ -9,7 +9,6 @@
 #include "daemon/io/descriptor_table.h"
 #include "daemon/io/tap_device.h"
 #include "lab/workload/load_meter.h"
-#include "management/launch/cpu_assignment.h"
 #include "management/launch/machine.h"
 #include "management/topology/core_count.h"
 #include "management/topology/resolve.h"
@@ -49,15 +48,6 @@ int64_t GetLeadBatchCount(const Topology& topology) {
   return std::max(topology.settings.max_probe_period.value_or(period), period) / period;
 }
 
-// The processor that the ToR of `rack` is pinned to, if that is one of `allowed_cpus`.
-std::optional<int> FindTorCpu(const Fabric& fabric, RackId rack,
-                              const std::vector<int>& allowed_cpus) {
-  const pid_t pid = fabric.GetProcess(rack).GetPid();
-  const std::vector<int> cpus = pid != 0 ? ListAllowedCpus(pid) : std::vector<int>();
-  if (cpus.size() != 1 || !std::ranges::binary_search(allowed_cpus, cpus[0])) return std::nullopt;
-  return cpus[0];
-}
-
 }  // namespace
 
 HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t run_id,
@@ -68,7 +58,7 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
   const Duration batch_interval = topology.settings.batch_interval.value();
   const Duration lead_time = GetLeadBatchCount(topology) * batch_interval;
   const std::vector<HostIndex>& hosts = session_.GetActiveHosts();
-  size_t thread_count = ChooseThreadCount(topology, hosts);
+  const size_t thread_count = ChooseThreadCount(topology, hosts);
   const size_t separate_class_count =
       hosts.empty() ? 0 : std::popcount(session_.FindHost(hosts.front())->GetSeparateClasses());
   // Each thread has its own descriptor table. Its last rack can exceed its share of the hosts.
@@ -79,7 +69,6 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
 
   const SendPhases phases(ComputeTopTier(topology), ResolveSendGroupCount(topology),
                           batch_interval);
-  const std::vector<int> allowed_cpus = ListAllowedCpus();
   std::optional<RackId> previous_rack;
   for (size_t index = 0; index < hosts.size(); ++index) {
     const HostIndex host = hosts[index];
@@ -89,11 +78,10 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
       throw InputError(fmt::format("a flow uses host {}, a TAP port", host));
     }
     // The hosts of a rack share a thread.
-    if (std::exchange(previous_rack, location.rack) != location.rack) {
-      const std::optional<int> cpu = FindTorCpu(fabric, location.rack, allowed_cpus);
-      if (index * thread_count >= loops_.size() * hosts.size() || cpu != loops_.back()->cpu())
-        loops_.push_back(std::make_unique<HostLoop>(batch_interval, phases.GetHostCycle(), cpu));
+    if (location.rack != previous_rack && index * thread_count >= loops_.size() * hosts.size()) {
+      loops_.push_back(std::make_unique<HostLoop>(batch_interval, phases.GetHostCycle()));
     }
+    previous_rack = location.rack;
     host_loops_[host] = loops_.back().get();
     loops_.back()->AddConnection(
         {*session_.FindHost(host), fabric.GetHostSocketPath(host), port.rate, lead_time},

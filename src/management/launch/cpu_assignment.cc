@@ -19,22 +19,14 @@ constexpr double kMaxCpuImbalance = 1.1;
 
 }  // namespace
 
-std::vector<int> ListAllowedCpus(pid_t pid) {
+std::vector<int> ListAllowedCpus() {
   cpu_set_t mask;
-  const int result = sched_getaffinity(pid, sizeof(mask), &mask);
-  if (result != 0 && errno == ESRCH) return {};
-  CheckSystemCall(result, "sched_getaffinity");
+  CheckSystemCall(sched_getaffinity(0, sizeof(mask), &mask), "sched_getaffinity");
   std::vector<int> cpus;
   for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
     if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
   }
   return cpus;
-}
-
-void SetAllowedCpus(const std::vector<int>& cpus, pid_t pid) {
-  cpu_set_t mask = {};
-  for (const int cpu : cpus) CPU_SET(cpu, &mask);
-  sched_setaffinity(pid, sizeof(mask), &mask);
 }
 
 size_t CountStartThreads(size_t switch_count) {

@@ -1,8 +1,6 @@
 // How the switches of one machine share its processors.
 #pragma once
 
-#include <sys/types.h>
-
 #include <span>
 #include <vector>
 
@@ -10,10 +8,8 @@
 
 namespace suvi {
 
-// Both act on the affinity mask of `pid`, or of the calling thread if that is 0. A process that has
-// exited has no processors. The mask stays if the caller's cpuset has none of `cpus`.
-std::vector<int> ListAllowedCpus(pid_t pid = 0);
-void SetAllowedCpus(const std::vector<int>& cpus, pid_t pid = 0);
+// Returns the processors in this thread's affinity mask.
+std::vector<int> ListAllowedCpus();
 
 // The threads that create the files or the processes of `switch_count` switches.
 size_t CountStartThreads(size_t switch_count);

@@ -14,7 +14,6 @@
 #include "base/errors.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/io/file_tail.h"
-#include "management/launch/cpu_assignment.h"
 #include "management/launch/switch_program.h"
 #include "management/launch/wait_until.h"
 
@@ -150,7 +149,10 @@ void SwitchProcess::SpawnProgram(const std::filesystem::path& program,
                             operation + ": " + context.failed_operation);
   }
   // Only now, or each exec would wait for the switches that already start on the same processor.
-  SetAllowedCpus(options.cpus, pid);
+  // This fails if the caller's cpuset has none of the processors; the inherited mask then stays.
+  cpu_set_t mask = {};
+  for (const int cpu : options.cpus) CPU_SET(cpu, &mask);
+  sched_setaffinity(pid, sizeof(mask), &mask);
   setpriority(PRIO_PROCESS, pid, getpriority(PRIO_PROCESS, 0) + options.nice_increment);
 }
 
