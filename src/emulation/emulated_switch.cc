@@ -184,7 +184,6 @@ TimePoint EmulatedSwitch::FinishBatch() {
     const TimePoint input_time = parts.wires.timing().GetHostInputTime(port);
     if (input_time > parts.now) deadline = std::min(deadline, input_time);
   }
-  scheduler().YieldUntil(parts.core.GetYieldTime());
   parts.earliest_time = scheduler().GetEarliestTime();
   parts.wires.recorder().FinishBatch(std::max(deadline, parts.earliest_time));
   return deadline;

@@ -31,8 +31,6 @@ constexpr int kWakeDelayHistory = 8;
 constexpr int kMaxWakeDelayFactor = 4;
 // A wake-up that is later than this part of an interval misses the next tier's phase.
 constexpr int kMaxPhaseDelaysPerInterval = 4;
-// The shapers and the receive arena hold this many.
-constexpr int kMaxYieldIntervals = 2;
 
 Duration GetMaxPhaseDelay(Duration interval) {
   return kIdleWakeDelay + interval / kMaxPhaseDelaysPerInterval;
@@ -63,12 +61,8 @@ double BatchScheduler::GetLoad() const {
   return recent_byte_count_ / std::max(kMaxBalanceIntervals * interval_byte_count_, 1.0);
 }
 
-bool BatchScheduler::IsYielding() const {
-  return yield_time_ > now_ && !is_staggered() && mean_wake_delay_ > busy_wake_delay_;
-}
-
 bool BatchScheduler::IsSaturated() const {
-  if (IsYielding() || mean_long_wake_delay_ >= GetMaxPhaseDelay(interval_)) return true;
+  if (mean_long_wake_delay_ >= GetMaxPhaseDelay(interval_)) return true;
   // Leaving the phases saves little in a staggered cycle, and nothing if there is only one.
   return !is_staggered() && phases_.size() > 1 && mean_wake_delay_ > busy_wake_delay_ &&
          GetLoad() > kMaxPhasedLoad;
@@ -145,9 +139,6 @@ TimePoint BatchScheduler::GetEarliestTime() const {
   if (is_next_batch_allowed_) return now_;
   const int max_interval_count = are_all_ports_open_ ? 1 : cycle_interval_count_;
   TimePoint time = std::clamp(GetPaidTime(), now_, now_ + max_interval_count * interval_);
-  // Within the budget, the loop takes too little from the others to matter.
-  if (IsYielding() && time > now_)
-    return std::clamp(yield_time_, time, now_ + kMaxYieldIntervals * interval_);
   if (!UsesPhases()) return time;
   for (const PhaseState& state : phases_) time = std::min(time, std::max(state.time, now_));
   return time;

@@ -63,10 +63,6 @@ class BatchScheduler {
   // Exempts the next batch from the budget, because this one left input unread.
   void AllowNextBatch() { is_next_batch_allowed_ = true; }
 
-  // The loops that send to this one are short of CPU time. If its own cores are busy too, it leaves
-  // its phases, and the next batch waits until `time`, but at most two intervals.
-  void YieldUntil(TimePoint time) { yield_time_ = time; }
-
   // Returns zero if a port may send in this batch, and otherwise the least time that it must wait.
   // It may send once in each cycle from its phase on, and also from `preferred_time` on while the
   // budget lasts.
@@ -74,7 +70,7 @@ class BatchScheduler {
   // Both are zero within the budget, and unless the cycle is staggered.
   [[nodiscard]] StaggeredWaits GetStaggeredWaits(size_t phase_index) const;
   // The earliest start of the next batch, at most one cycle after the start of this one, and one
-  // interval if this one is within the budget. YieldUntil can make it later.
+  // interval if this one is within the budget.
   [[nodiscard]] TimePoint GetEarliestTime() const;
 
  private:
@@ -90,7 +86,6 @@ class BatchScheduler {
   [[nodiscard]] bool is_staggered() const { return cycle_interval_count_ > 1; }
   // The recent utilization of the ports.
   [[nodiscard]] double GetLoad() const;
-  [[nodiscard]] bool IsYielding() const;
   [[nodiscard]] bool IsSaturated() const;
   [[nodiscard]] bool UsesPhases() const;
   void UpdatePhases();
@@ -113,7 +108,6 @@ class BatchScheduler {
   // GetPaidTime as of the start of this batch, and the transfers since then.
   TimePoint paid_time_;
   int transfer_count_ = 0;
-  TimePoint yield_time_;
   // Decays with a time constant of kMaxBalanceIntervals.
   double recent_byte_count_ = 0;
   // Of samples up to kMaxWakeDelayFactor times busy_wake_delay_, and of samples up to twice the

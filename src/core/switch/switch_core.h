@@ -41,11 +41,6 @@ class SwitchCore : private LinkListener, private QueryLinks {
   [[nodiscard]] const ClassPlan& class_plan() const { return context_.classes; }
   // Returns the next deadline.
   TimePoint FinishBatch();
-  // After FinishBatch: until when the next batch should leave the core to overloaded switches; see
-  // journal/yielding-transit.md. That is never beyond the next probe, and mostly in the past.
-  [[nodiscard]] TimePoint GetYieldTime() const {
-    return context_.now < yield_end_time_ ? period_end_ : TimePoint();
-  }
   // Between batches; see EmulatedSwitch::Reconfigure.
   [[nodiscard]] bool CanReconfigure(const SwitchConfig& config) const;
   void Reconfigure(const SwitchConfig& config);
@@ -130,9 +125,6 @@ class SwitchCore : private LinkListener, private QueryLinks {
   bool has_routed_record_ = false;
   // Routed records that this batch has received.
   size_t record_count_ = 0;
-  // Those of them with kOverloadFlag.
-  size_t marked_record_count_ = 0;
-  TimePoint yield_end_time_;
   // Since the last kOverload event.
   Duration overload_time_{};
 
