@@ -87,7 +87,7 @@ Json ListInversions(const Evidence& evidence) {
 
 Json ListLargestFlows(const Evidence& evidence) {
   const auto format_endpoint = [](IpAddress address, uint16_t port) {
-    const std::string text = FormatIpAddress(address);
+    std::string text = FormatIpAddress(address);
     if (port == 0) return text;
     return fmt::format("{}:{}", address.is_ipv4() ? text : "[" + text + "]", port);
   };
