@@ -16,7 +16,7 @@ The [first remedy](bugs/fragments-merge-classes.md) kept all fragments between t
 | A flag says that the ingress has the next fragment | Not built. It needs no timeout, but a host's thread that loses its processor for 64 frame times would lose its datagram |
 | **The egress holds other classes once 40 fragments have passed an open datagram** | `FragmentGate`. The 40 that were written have freed as much at the ingress, and the awaited class has its own buffers, so its fragment can always come |
 
-Within a class nothing passes a fragment, so a class only has to receive the host's order. That took three changes:
+IPv6 has no such distance, so its fragments are not counted. Within a class nothing passes a fragment, so a class only has to receive the host's order. That took three changes:
 
 - A fragment no longer follows its flow into another class, where it would meet that class's datagrams. So a fragmented flow that alternates between classes now moves one datagram in each round trip.
 - A stream port finishes one connection's datagram before another connection begins one in the same class.

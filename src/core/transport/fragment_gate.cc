@@ -20,6 +20,9 @@ Duration GetTimeout(const SwitchLimits& limits) {
                   limits.give_up_timeout / 2);
 }
 
+// Linux has no such distance for IPv6, whose identifications have 32 bits.
+bool IsCounted(const Packet& packet) { return packet.is_fragment && !IsIpv6(packet.ip_packet()); }
+
 }  // namespace
 
 FragmentGate::FragmentGate(SwitchContext& context, HostPortIndex port)
@@ -30,7 +33,7 @@ FragmentGate::FragmentGate(SwitchContext& context, HostPortIndex port)
       period_time_(context.now) {}
 
 bool FragmentGate::Source::CanPass(const Packet& packet) const {
-  if (!packet.is_fragment || open_datagrams.empty()) return true;
+  if (!IsCounted(packet) || open_datagrams.empty()) return true;
   const OpenDatagram& oldest = open_datagrams.front();
   if (fragment_count - oldest.position >= kMaxOvertakingCount) {
     return oldest.traffic_class == packet.traffic_class;
@@ -78,11 +81,11 @@ void FragmentGate::StoreUnfinishedClasses(Source& source) {
 
 bool FragmentGate::TryPassSlowly(Packet* packet) {
   const SourceKey key(packet->source_rack, packet->sender);
-  if (!packet->is_fragment && !sources_.contains(key)) return true;
+  if (!IsCounted(*packet) && !sources_.contains(key)) return true;
   Source& source = GetSource(key);
   PacketQueue& held_packets = source.lanes[packet->traffic_class].held_packets;
   if (held_packets.empty() && source.CanPass(*packet)) {
-    if (packet->is_fragment) RecordFragment(source, *packet);
+    if (IsCounted(*packet)) RecordFragment(source, *packet);
     return true;
   }
   if (!source.has_held_packets()) {
@@ -118,6 +121,7 @@ void FragmentGate::RecordFragment(Source& source, const Packet& fragment) {
 }
 
 void FragmentGate::FinishFragment(const Packet& fragment) {
+  if (!IsCounted(fragment)) return;
   const auto entry = sources_.find({fragment.source_rack, fragment.sender});
   if (entry == sources_.end()) return;
   size_t& unwritten_count = entry->second.lanes[fragment.traffic_class].unwritten_count;
@@ -153,7 +157,7 @@ Packet* FragmentGate::PopPacket(TrafficClass traffic_class) {
   source.lanes[traffic_class].held_count -= packet->packet_count;
   if (source.has_held_packets()) holding_sources_.push_back(&source);
   packet->ready_time = std::max(packet->ready_time, source.release_time);
-  if (packet->is_fragment) RecordFragment(source, *packet);
+  if (IsCounted(*packet)) RecordFragment(source, *packet);
   return packet;
 }
 
