@@ -34,6 +34,7 @@ The traffic hosts served their flows in turns of one packet, so storage traffic 
 
 **Wrong guess:** that small flows should be left out of runs. They then get one packet for each of an elephant's four, and the exception also lost the gain in CPU time, since a host that spreads its buffer over many channels rarely has 24 packets in one.
 So runs cost small flows 2.6% of their p99 where CPU time is free. Each link stores a whole run before the next begins; wires that let it begin with the first packet would return most of that, and were not built.
+At 10 Gbit/s, in one seed whose small flows already had a p99 of 12 ms without runs, it rose to 28 ms with runs of 21. That is unexplained.
 
 ## The campaign
 `--variant runs` repeats packets' headers and forces runs of up to 63 on links of any rate. It found that each restart of a ToR let its buffers grow by a run, also a TCP run: the recovery took the part of a run beyond the ingress buffer for the legacy of a larger configuration.
