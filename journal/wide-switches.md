@@ -13,6 +13,7 @@ A set of ports was one 64-bit word, which excluded a pod of 192 racks, and any f
 | **Four words in computations, and one in tables.** That word holds 63 ports, or points to the heap | Tables keep their size. A simulated swing on 2 pods of `reference` takes 3.6% more instructions, including the new map. 0.7 points of that are for clearing larger state files |
 
 So small fabrics do pay, about 900 instructions for each delivered packet, mostly for copying and iterating sets in `Forward` and `ChooseHop`. That was before the forwarding table, which takes those sets out of most transit hops.
+At commit 4e0d71e7 the width costs 1.9%: 30,368 instructions for each packet, against 29,791 in a build whose sets are one word (**simulated**).
 
 A packet's header sample keeps 64 bits for its usable ports. Above port 63 they are a hash, in which the checker can still tell one port from several.
 
