@@ -51,6 +51,15 @@ the last flow is within 3% of the median. A loss then cost three round trips, du
 | Without: packets that have arrived behind a lost one leave their port's limit | 2.16 | 1.31 |
 | Without: a request waits for the longer of the round trip and 5 P, not for their sum | 2.17 | 1.27 |
 
+**The second and the fourth change were taken back**, since they had been judged only in the simulator. On 32 real cores, paths lag each other by more than 5 P, and those copies are not lost. The reference swing at 7 Mbit/s, alternating, with under 1 s of stolen time in each run:
+
+| Timers | Resent, % | µs a packet | Until the last packet, s |
+|---|---|---|---|
+| Shorter (096cfacb) | 15.1, 5.2, 10.4 | 27.5, 21.5, 24.6 | 13.6, 10.4, 11.4 |
+| **As before** | 1.3, 0.7, 0.9 | 22.6, 22.0, 22.6 | 10.9, 11.0, 10.4 |
+
+The price is in the simulator, whose sockets do overflow: one of 28 `overload` seeds falls to 68% of its best goodput again. A rule that serves both would shorten the timers only after a neighbor has reported an overflow.
+
 ## Idle cores at the end of an overload
 
 Two of 48 `overload` seeds reached only 74 and 78% of the best goodput, with as much of the CPU time. The guess was that the limits were too tight, but they never applied. Each host received at the same rate, whether two flows went to it or seven:

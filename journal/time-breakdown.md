@@ -48,3 +48,24 @@ The guess above about the long tail was wrong: the overload limits made it.
 
 **What stands in the way** is CPU time for each packet. The cores are 86 to 91% busy where little is stolen. A packet of the reference swing takes 25.8, 30.6\* and 26.2 µs at d044a2b9, against 22.4, 24.4 and 22.0 for 0.4.0 and 11 for bare relays, so the new features have cost more than the
 arena saved. The ToRs take half of that: 7 µs in user space and 5 in the kernel. They wake a third more often than in 0.4.0, and the fabric sends a tenth more datagrams; neither has been traced.
+
+## After the ToR's pipelines, the outage filter and packet runs
+
+bc27540b, alternating with 0.4.0. It still had the [shorter loss timers](overload-stragglers.md#losses-make-the-remaining-stragglers), which resent up to 13% whenever the hypervisor took time. Each column is one pair of runs.
+
+| | 0.4.0 | bc27540b |
+|---|---|---|
+| The vCPUs' wait in all of that run's benchmarks, s | 15, 0.3, 132 | 66, 2, 109 |
+| The step, s; the limit is 1.93 | 2.55, 2.35, 3.43 | 2.92, 2.75, 4.00 |
+| Racks done, 50%; 90%; s | 2.28, 2.19, 2.95; 2.37, 2.26, 3.16 | 2.56, 2.44, 3.45; 2.71, 2.59, 3.65 |
+| Long tail, s | 0.18, 0.09, 0.27 | 0.21, 0.16, 0.35 |
+| Cores: user, kernel, idle; % | 37 to 41, 42 to 50, 9 to 14 | 35 to 37, 49, 14 to 15 |
+| A switch waits for a core, % | 27, 23, 38 | 47, 35, 53 |
+| That wait for the last tenth of the ToRs, over the others' | 1.2, 1.2, 1.2 | 1.1, 1.7, 1.1 |
+| The swing at 5 Mbit/s, µs a packet | 22.3, 20.5, 23.0 | 30.9, 20.4, 27.1 |
+| Stolen in that swing, s | 0.1, 0.1, 9 | 60, 0.1, 22 |
+| The quiet pair's µs, user + kernel: ToRs; transit; hosts | 5.8 + 4.2; 3.8 + 4.6; 0.7 + 1.4 | 5.9 + 4.3; 3.6 + 4.7; 0.8 + 1.3 |
+| Its share on schedule, %; page faults | 94; 276,000 | 90; 692,000 |
+
+On a quiet machine a packet now costs what it did in 0.4.0, with all the features since. That is not the 14 µs that were the aim. The step is still a sixth slower, with more idle time and longer waits for a core at once, so the cores are unevenly loaded; that has not been traced.
+[The kernel's half](kernel-time.md) and [the ToR's](edge-pipeline.md) have the profiles.

@@ -35,13 +35,8 @@ void LossTimer::BeginLossDetection() {
   const Duration lateness = std::max(arrived_round_trip_ - delay_.round_trip(), Duration());
   loss_delay_ =
       delay_.round_trip() + lateness + std::max({GetReorderWindow(), delay_.GetSpread(), lateness});
-  min_lead_ = {};
-  if (!context_.overload.is_fabric_overloaded()) return;
-  // Among late switches, the report of a copy that has arrived can outlast any timer. A lead
-  // replaces the spread and the measured lags, which would only add to it.
-  min_lead_ = context_.limits.dead_interval;
-  loss_delay_ = std::min(
-      loss_delay_, arrived_round_trip_ + std::max(min_lead_, reorder_window_.GetMinSize(delay_)));
+  // Among late switches, the report of a copy that has arrived can outlast any timer.
+  min_lead_ = context_.overload.is_fabric_overloaded() ? context_.limits.dead_interval : Duration();
 }
 
 bool LossTimer::CheckLoss(TimePoint send_time) {
@@ -67,10 +62,9 @@ void LossTimer::RecordFailedRetry() {
 // long one is over.
 Duration LossTimer::GetProbeTimeout() const {
   const SwitchLimits& limits = context_.limits;
-  // Under overload, an earlier request would lack the lead that proves a loss.
   const Duration timeout =
-      std::max(delay_.round_trip() + delay_.GetSpread() / 2,
-               context_.overload.is_fabric_overloaded() ? limits.dead_interval : Duration());
+      delay_.round_trip() + delay_.GetSpread() / 2 +
+      (context_.overload.is_fabric_overloaded() ? limits.dead_interval : Duration());
   return std::max(std::min(timeout, limits.queue_timeout), limits.round_trip);
 }
 
