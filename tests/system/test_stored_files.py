@@ -11,7 +11,7 @@ REJUDGED_FIELDS = ("promises.", "promise_details.", "failover.", "balance.", "lo
                    "cpu_limited", "switches.whole_flowlet_share")
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def release_directory(request):
     return FIXTURES.parent / request.param
 
