@@ -1,7 +1,9 @@
 """Switches whose batches are slow, wait for a core, or hang."""
 
+import contextlib
 import ctypes
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -10,14 +12,16 @@ from collections.abc import Callable
 
 import pytest
 
-from harness import IS_SANITIZED, Fabric, assert_delivery, wait_until
+from graph_fabric import delay_reconfiguration, read_pid
+from harness import IS_SANITIZED, Fabric, assert_delivery, format_settings, wait_until
 
 HOLD_TIMEOUT_S = 2
 PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4206, 0x4207
+PTRACE_O_TRACEEXIT = 0x40
 
 
-def call_ptrace(request: int, pid: int) -> int:
-    return ctypes.CDLL(None).ptrace(request, pid, None, None)
+def call_ptrace(request: int, pid: int, options: int = 0) -> int:
+    return ctypes.CDLL(None).ptrace(request, pid, None, ctypes.c_long(options))
 
 
 def run_until_stop(request: int, pid: int) -> None:
@@ -95,3 +99,25 @@ def test_links_of_a_switch_whose_main_thread_hangs_are_removed(
     finally:
         call_ptrace(PTRACE_DETACH, pid)
     assert_delivery(fabric.connect_host(0), fabric.connect_host(4))
+
+
+def test_rollback_restarts_an_owner_that_exits_later_than_its_successor(fabric: Fabric) -> None:
+    owner_pid = fabric.get_switch("agg-1-0")["pid"]
+    pid_path = delay_reconfiguration(fabric, "agg-1-0")
+    fabric.generate(pods=3)
+    with fabric.spawn("apply", fabric.topology, *format_settings(),
+                      stderr=subprocess.PIPE) as process:
+        successor_pid = read_pid(pid_path)
+        if call_ptrace(PTRACE_SEIZE, owner_pid, PTRACE_O_TRACEEXIT) != 0:
+            process.terminate()
+            pytest.skip("needs permission to trace the switch")
+        # The killed owner stops before it releases its lock, like one that waits for a core.
+        os.kill(owner_pid, signal.SIGKILL)
+        os.waitpid(owner_pid, 0)
+        os.kill(successor_pid, signal.SIGKILL)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(timeout=2)
+        call_ptrace(PTRACE_DETACH, owner_pid)
+        assert process.stderr and "previous topology again" in process.stderr.read()
+    assert fabric.get_switch("agg-1-0")["pid"] not in (owner_pid, 0, None)
+    wait_until(lambda: fabric.run("health", expected_status=None).returncode == 0)

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <csignal>
 #include <fstream>
 #include <sstream>
 
@@ -19,6 +20,17 @@ constexpr uint32_t kExitingFlag = 4;
 
 FileDescriptor OpenPidfd(pid_t pid) {
   return FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+}
+
+// The process-wide SIGKILL stays pending from kill(2) until the process is reaped.
+bool IsKillPending(pid_t pid) {
+  constexpr std::string_view kPrefix = "ShdPnd:";
+  std::ifstream status("/proc/" + std::to_string(pid) + "/status");
+  for (std::string line; std::getline(status, line);) {
+    if (!line.starts_with(kPrefix)) continue;
+    return (std::stoull(line.substr(kPrefix.size()), nullptr, 16) & (1U << (SIGKILL - 1))) != 0;
+  }
+  return false;
 }
 
 }  // namespace
@@ -96,7 +108,8 @@ void WaitForExitingOwner(const std::filesystem::path& path) {
   const FileDescriptor pidfd = OpenPidfd(pid);
   const ProcessStat stat = ReadProcessStat(pid);
   const bool is_fabric_process = stat.name == kSwitchProgramName || stat.name == kHolderProcessName;
-  if (is_fabric_process && (stat.flags & kExitingFlag) != 0) WaitForExit(pidfd);
+  if (is_fabric_process && ((stat.flags & kExitingFlag) != 0 || IsKillPending(pid)))
+    WaitForExit(pidfd);
 }
 
 }  // namespace suvi

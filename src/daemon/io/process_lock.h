@@ -46,8 +46,8 @@ FileDescriptor SignalLockOwner(const std::filesystem::path& path, off_t offset, 
 void RecordPid(int lock_file);
 // Returns 0 if no process has done that.
 pid_t ReadRecordedPid(const std::filesystem::path& path);
-// Waits for that process if it is dying, because it loses its lock before its sockets and TAP
-// devices are released.
+// Waits for that process if it is killed or exiting. It keeps its lock until it has run and freed
+// its memory, and loses it before its sockets and TAP devices are released.
 void WaitForExitingOwner(const std::filesystem::path& path);
 
 }  // namespace suvi

@@ -81,7 +81,7 @@ class SwitchProcess {
   // A successor gets the signal too.
   FileDescriptor SendSignal(int signal_number) const;
   FileDescriptor SignalSuccessor(int signal_number) const;
-  // A dying process loses its lock before its sockets and TAP devices are released.
+  // Returns once a killed or exiting process has released its lock, sockets and TAP devices.
   void WaitForExitingOwner() const;
 
  private:

@@ -36,10 +36,12 @@ std::filesystem::path GetPermitPath(const Fabric& fabric, SwitchId id) {
   return fabric.directory() / GetPermitFileName(fabric.topology().switches[id].name);
 }
 
-// Ends the successor, unless the owner has committed. Returns whether it has not.
+// Ends the successor, unless the owner has committed. Returns whether it has not. The caller then
+// restarts a dead owner, so one that is already killed must not look alive.
 bool CancelHandover(const Fabric& fabric, SwitchId id) {
   if (!std::filesystem::remove(GetPermitPath(fabric, id))) return false;
   WaitForExit(fabric.GetProcess(id).SignalSuccessor(SIGKILL));
+  fabric.GetProcess(id).WaitForExitingOwner();
   return true;
 }
 
