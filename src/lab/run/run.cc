@@ -190,9 +190,9 @@ Duration GetLastRepairTime(std::span<const Fault> faults) {
 
 std::string FormatStatus(Duration elapsed, const TrafficProgress& progress,
                          std::string_view activity) {
-  std::string status =
-      fmt::format("{:.0f} s, {} of {} flows completed", std::max(ToSeconds(elapsed), 0.0),
-                  progress.completed_count, progress.flow_count);
+  if (elapsed < Duration::zero()) return fmt::format("starts in {:.0f} s", -ToSeconds(elapsed));
+  std::string status = fmt::format("{:.0f} s, {} of {} flows completed", ToSeconds(elapsed),
+                                   progress.completed_count, progress.flow_count);
   if (progress.incomplete_count > 0) {
     status += fmt::format(", {} incomplete", progress.incomplete_count);
   }
