@@ -40,7 +40,7 @@ A dead machine is recognized by evidence and not by a timeout: its neighbors' an
 | `trace` | 0.09, 0.06, 0.06 | |
 | `ping`, 261,632 pairs | 0.98, 0.89, 0.97 | |
 
-The same with `large` on 256 loopback machines and P = 500 ms gave no figure: it kept the 32 cores busy, and was not reported healthy within the 100 s that it had. The cause was not examined. `reference` on 256 loopback machines works, on four shared cores with P = 500 ms: `health` takes 0.92, 0.50 and 0.44 s, and with a machine dead 6.61, 1.72 and 1.78 s. The first of those began before its links were down, so it waited for timeouts, which follow P.
+The same with `large` on 256 loopback machines and P = 500 ms gave no figure: it kept the 32 cores busy, and was not reported healthy within the 100 s that it had. [On separate machines](large-on-many-machines.md) it works. `reference` on 256 loopback machines works, on four shared cores with P = 500 ms: `health` takes 0.92, 0.50 and 0.44 s, and with a machine dead 6.61, 1.72 and 1.78 s. The first of those began before its links were down, so it waited for timeouts, which follow P.
 
 Simulated, with only the relays and their queues, and one machine dead (`QueryScaleTest`):
 
@@ -49,3 +49,9 @@ Simulated, with only the relays and their queues, and one machine dead (`QuerySc
 | `reference` on 48 machines, P = 30 ms | Full | 24 |
 | The same | 70% full, and each loses 5% | 95 |
 | `large` on 256 machines, P = 100 ms | Idle | 35; the asking machine's links need about 20 |
+
+## Links that come up during a query
+
+A new machine of `large` was asked while the others applied its file, and had not finished after 45 s. It had learned at the start that nearly all of its links were down, and nothing ever told it otherwise, so 3,276 answers
+shared the first few links. While its windows are full and answers arrive, the command now tries its own machine's down links again every four periods. Simulated, that query takes 38 periods instead of 640.
+Letting all reports expire was rejected: a dead machine is recognized by three dead ends on links that were *known* to be down.

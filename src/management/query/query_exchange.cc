@@ -169,6 +169,11 @@ TimePoint QueryExchange::Poll(TimePoint now, const Sender& send) {
       waiting_pieces_.push_back(piece);
     }
   }
+  // A gateway reports its links only with a dead end, so nothing else shows that one has come up.
+  if (blocked_count == kMaxBlockedCount && progress_time_ > link_retry_time_) {
+    routes_.ForgetGatewayReports();
+    link_retry_time_ = now + kWindowPeriods * probe_period_;
+  }
   return now + probe_period_ / 2;
 }
 

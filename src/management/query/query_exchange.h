@@ -111,6 +111,8 @@ class QueryExchange {
   Duration longest_round_trip_{};
   Duration longest_timeout_{};
   TimePoint progress_time_;
+  // Progress after this time, with full windows, has the gateways' down links tried again.
+  TimePoint link_retry_time_;
 };
 
 }  // namespace suvi

@@ -25,6 +25,12 @@ void QueryRoutes::SetDownNeighbors(SwitchId id, std::span<const SwitchLabel> nei
   }
 }
 
+void QueryRoutes::ForgetGatewayReports() {
+  for (size_t id = 0; id < is_gateway_.size(); ++id) {
+    if (is_gateway_[id]) SetDownNeighbors(id, {});
+  }
+}
+
 void QueryRoutes::RemoveLink(uint32_t link) {
   links_[link].is_removed = true;
   are_costs_outdated_ = true;

@@ -22,6 +22,8 @@ class QueryRoutes {
   void SetGateway(SwitchId id, bool is_connected);
   // Replaces the previous report of the switch `id`.
   void SetDownNeighbors(SwitchId id, std::span<const SwitchLabel> neighbors);
+  // Presumes the gateways' links to be up again. A request that finds one down crosses no link.
+  void ForgetGatewayReports();
   // One end runs a file without the link.
   void RemoveLink(uint32_t link);
   // Each timeout makes the links of `route` one hop longer, until a response has crossed them.

@@ -23,7 +23,7 @@ struct RelayNetwork {
 
     bool SendQueryRecord(SwitchLabel label, Bytes record) override {
       const SwitchId neighbor = network.labels.FindSwitch(label).value();
-      if (network.IsDead(neighbor)) return false;
+      if (network.IsLinkDown(id, neighbor)) return false;
       queues[neighbor].Push(record);
       return true;
     }
@@ -31,7 +31,8 @@ struct RelayNetwork {
       std::vector<SwitchLabel> down_labels;
       for (size_t port = 0; port < network.topology.switches[id].links.size(); ++port) {
         const SwitchId neighbor = GetNeighbor(network.topology, id, port);
-        if (network.IsDead(neighbor)) down_labels.push_back(network.labels.GetLabel(neighbor));
+        if (network.IsLinkDown(id, neighbor))
+          down_labels.push_back(network.labels.GetLabel(neighbor));
       }
       return down_labels;
     }
@@ -55,6 +56,12 @@ struct RelayNetwork {
 
   [[nodiscard]] bool IsDead(SwitchId id) const {
     return topology.switches[id].endpoint.address == dead_machine;
+  }
+
+  [[nodiscard]] bool IsLinkDown(SwitchId id, SwitchId neighbor) const {
+    const auto [low, high] = std::minmax(topology.switches[id].endpoint.address,
+                                         topology.switches[neighbor].endpoint.address);
+    return IsDead(neighbor) || (now < join_time && low == 0 && high > 1);
   }
 
   void RunBatches(QueryExchange& exchange, double load, double loss_fraction) {
@@ -113,6 +120,8 @@ struct RelayNetwork {
   std::deque<Node> nodes;
   Random random{1};
   TimePoint now{std::chrono::seconds(100)};
+  // Until then, the first machine has links only to the second.
+  TimePoint join_time;
 };
 
 const ClosShape kReferenceShape = {32, 16, 8, 8, 8, Rate::FromBitsPerSecond(5e6)};
@@ -129,6 +138,13 @@ TEST(QueryScaleTest, ReferenceAnswersOnLossyLinks) {
 // The machine's 208 links or more give the 7.5 MB of answers 3.9 MB/s, which takes 20 periods.
 TEST(QueryScaleTest, LargeOn256MachinesAnswersNearTheRateOfTheAskingMachine) {
   EXPECT_LT(RelayNetwork(kLargeShape, 100ms, 256).AskAllSwitches(0, 0), 3 * 20);
+}
+
+// A new machine's links come up as the others apply the file that has it.
+TEST(QueryScaleTest, LinksThatComeUpDuringTheQueryAreUsed) {
+  RelayNetwork network(kLargeShape, 100ms, 255);
+  network.join_time = network.now + 10 * 100ms;
+  EXPECT_LT(network.AskAllSwitches(0, 0), 10 + 3 * 20);
 }
 
 }  // namespace
