@@ -1,6 +1,7 @@
 """Files that earlier releases wrote open whole."""
 
 import json
+import shutil
 
 import pytest
 
@@ -58,3 +59,10 @@ def test_stored_result_keeps_every_field_and_figure(release_directory, tmp_path,
     for promise in ("order", "accounting"):
         assert actual[f"promises.{promise}"] == stored[f"promises.{promise}"]
     assert actual[f"machines.{len(directories) - 1}.cpu_limited"] is False
+
+
+def test_stored_count_of_exempt_flows_is_read(release_directory, tmp_path):
+    directory = shutil.copytree(release_directory / "machine-1", tmp_path / "result")
+    path = directory / "evidence.json"
+    path.write_text(path.read_text().replace('"excused_flow_count":0', '"excused_flow_count":3'))
+    assert "3 flows lost packets" in run_suvi("report", directory).stdout

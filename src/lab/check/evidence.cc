@@ -188,7 +188,7 @@ void MergeHosts(HostEvidence& hosts, const HostEvidence& other) {
   hosts.flow_count += other.flow_count;
   hosts.offer_end = std::max(hosts.offer_end, other.offer_end);
   Append(hosts.host_loads, other.host_loads);
-  hosts.exempt_flow_count += other.exempt_flow_count;
+  hosts.excused_flow_count += other.excused_flow_count;
   hosts.longest_delivery_gap = std::max(hosts.longest_delivery_gap, other.longest_delivery_gap);
   for (size_t bucket = 0; bucket < DurationHistogram::kBucketCount; ++bucket) {
     hosts.lateness.buckets[bucket].Add(other.lateness.buckets[bucket].Get());

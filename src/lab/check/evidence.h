@@ -500,7 +500,7 @@ struct HostEvidence {
   // One entry for each host that carried data.
   std::vector<HostLoad> host_loads;
   // Flows that lost packets under a stated exception, and have no entry in `flow_losses`.
-  uint64_t exempt_flow_count = 0;
+  uint64_t excused_flow_count = 0;
   Duration longest_delivery_gap{};
   DurationHistogram lateness;
 

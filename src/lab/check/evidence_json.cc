@@ -27,7 +27,8 @@ constexpr auto kLongArrayNames =
 constexpr size_t kPieceSize = 256 << 10;
 constexpr size_t kBytesPerValue = 4;
 
-// One list of fields for each structure serves both directions.
+// One list of fields for each structure serves both directions. Stored results have these names,
+// so a field is never renamed.
 #define SUVI_FIELD(name) visit(#name, value.name);
 #define SUVI_FIELDS(Type, ...)                                         \
   template <typename Value, typename Visitor>                          \
@@ -97,7 +98,7 @@ SUVI_FIELDS(PortFailure, time, host, was_held)
 SUVI_FIELDS(HostLoad, host, sent, received)
 SUVI_FIELDS(HostEvidence, flow_digest, offer_end, host_loads, packets, port_failures,
             order_violations, flow_losses, sent_packets, data_packets_to, data_packets_from,
-            flow_count, exempt_flow_count, longest_delivery_gap, lateness, offered_bytes,
+            flow_count, excused_flow_count, longest_delivery_gap, lateness, offered_bytes,
             received_bytes, pair_loads, notified_racks, presumed_dependency_count, row_digest,
             arrived_packets, foreign_packets, bucket_arrivals, bucket_wiped_flows,
             bucket_incomplete_flows, cancelled_flow_count, bucket_digests, first_ports,

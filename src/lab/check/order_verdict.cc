@@ -160,7 +160,7 @@ Verdict JudgeOrder(const Evidence& evidence) {
   const HostEvidence& hosts = evidence.hosts;
   Verdict verdict{.violations = hosts.order_violations};
   const LossFindings findings = CheckLosses(evidence, verdict.violations);
-  const size_t exempt_count = hosts.exempt_flow_count + findings.exempt_flow_count;
+  const size_t exempt_count = hosts.excused_flow_count + findings.exempt_flow_count;
   verdict.detail = fmt::format("{} packets received: {} reordered, {} duplicated, {} corrupted",
                                hosts.packets.received, hosts.packets.reordered,
                                hosts.packets.duplicated, hosts.packets.corrupted);
