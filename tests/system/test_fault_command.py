@@ -74,3 +74,14 @@ def test_custody_outlives_a_kill_and_a_wipe_counts_it(start_fabric):
 def test_bad_fault_changes_nothing(fabric, arguments):
     assert fabric.run("fault", *arguments, expected_status=2).stderr
     assert all(event["source"] == "switch" for event in fabric.query("events")["events"])
+
+
+def test_restart_kills_no_switch_of_another_release(fabric):
+    pid = fabric.get_switch("tor-0-0")["pid"]
+    with open(fabric.run_directory / "fabric/tor-0-0.state", "r+b", buffering=0) as file:
+        layout_version = file.read(1)
+        os.pwrite(file.fileno(), bytes([layout_version[0] - 1]), 0)
+        assert "another release" in fabric.run("fault", "restart", "tor-0-0",
+                                               expected_status=3).stderr
+        os.pwrite(file.fileno(), layout_version, 0)
+    assert fabric.get_switch("tor-0-0")["pid"] == pid

@@ -154,6 +154,8 @@ TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program,
   const SwitchId id = fault.target;
   const Launcher launcher(directory_);
   launcher.RequireReady(CountRequiredDescriptors(topology_, {&id, 1}));
+  // It throws for a switch of another release, which must not be killed.
+  const Counter& start_count = GetSharedState(id).counters().start_count;
   // The log comes first, so that a full file system ends no process. It must keep none dead either.
   const TimePoint time = GetMonotonicTime();
   const LoggedAction action = {
@@ -167,7 +169,6 @@ TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program,
     RemoveCustodyFile(directory_, topology_.switches[id].name);
     GetSharedState(id).counters().ResetLinkSilences();
   }
-  const Counter& start_count = GetSharedState(id).counters().start_count;
   const uint64_t previous_start_count = start_count.Get();
   GetProcess(id).SetKeptDead(false);
   ClearGauges(GetSharedState(id).counters());

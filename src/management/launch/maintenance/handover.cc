@@ -89,7 +89,7 @@ bool TryHandover(Transaction& transaction, SwitchId id, SwitchProgram program,
   bool has_ended = false;
   try {
     renew_permit();
-    // An owner of an earlier release ignores the deadline.
+    // The owner would refuse an expired permit.
     if (!has_expired) {
       Launcher(fabric.directory())
           .SpawnSwitch(name, options, program, transaction.previous_programs().FindPath(name));
