@@ -112,7 +112,7 @@ Single runs on busy cores. `run` and `apply` were not timed.
 | `simulate` of the start and one packet | 72 | 17 |
 | `report` of that | 0.9 | 0.15 |
 
-## The customer's probes
+## Probes of 1 ms at 100 Gbit/s
 
 **Simulated** without the machine model: `reference` with 100 Gbit/s links of 1 µs, 1 ms probes and 8,900-byte payloads, one seed. Times are in µs, and every flow completed without a failed verdict.
 
