@@ -3,7 +3,6 @@ JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 # Each test of real processes runs a whole fabric. With 0 workers, the tests run one at a time.
 PYTEST_WORKERS ?= $(shell expr $(JOBS) / 3)
-PYTEST = /usr/bin/python3 -m pytest -n $(PYTEST_WORKERS)
 
 .PHONY: build demo test build-sanitize test-sanitize lint install package clean configure
 .NOTPARALLEL:
@@ -18,8 +17,7 @@ demo: build
 test: configure
 	@scripts/install-packages test
 	cmake --build build -j $(JOBS)
-	ctest --test-dir build -j $(JOBS) --output-on-failure --no-tests=error
-	$(PYTEST)
+	scripts/run-tests build $(JOBS) $(PYTEST_WORKERS)
 
 build-sanitize:
 	@scripts/install-packages build test
@@ -28,8 +26,7 @@ build-sanitize:
 
 # The same tests under AddressSanitizer and UndefinedBehaviorSanitizer.
 test-sanitize: build-sanitize
-	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --no-tests=error
-	SUVI=$(CURDIR)/build-sanitize/bin/suvi $(PYTEST)
+	scripts/run-tests build-sanitize $(JOBS) $(PYTEST_WORKERS)
 
 lint:
 	@scripts/install-packages build lint
@@ -47,7 +44,7 @@ package: configure
 	cmake -USUVI_STATIC_SWITCH --log-level=WARNING build
 
 clean:
-	rm -rf build build-fuzz build-lint build-sanitize
+	rm -rf build build-fuzz build-lint build-mutation build-sanitize
 
 configure:
 	@scripts/install-packages build

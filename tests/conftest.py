@@ -19,5 +19,13 @@ class SingleTestScheduling(LoadScheduling):
         super()._send_tests(node, max(0, min(num, 2 - len(self.node2pending[node]))))
 
 
+def pytest_collection_modifyitems(items):
+    """Moves the long tests to the even indexes, because each worker first gets two tests."""
+    long_items = [item for item in items if item.get_closest_marker("long_running")]
+    items[:] = [item for item in items if item not in long_items]
+    for index, item in enumerate(long_items):
+        items.insert(2 * index, item)
+
+
 def pytest_xdist_make_scheduler(config, log):
     return SingleTestScheduling(config, log)

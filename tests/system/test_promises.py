@@ -100,6 +100,7 @@ def test_report_decides_accounting_from_all_machines(make_fabric, tmp_path):
     assert len(summary["faults"]) == 2
 
 
+@pytest.mark.long_running
 @pytest.mark.parametrize("script, options", [
     ("host_isolation.py", ["--seeds=1"]),
     ("tail_latency.py", ["--seeds=1", "--policies=suvi,ecmp"]),

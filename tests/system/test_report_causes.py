@@ -102,6 +102,7 @@ def test_slight_impairment_is_not_named(tmp_path: Path, action: str, value: str)
     assert flow["cause"] == "fabric link"
 
 
+@pytest.mark.long_running
 def test_lossy_last_link_and_tors_with_custody_are_named(tmp_path: Path) -> None:
     flows, options = ["a,0,0,4,1000000"], ["--set=hold_timeout=1s"]
     faults = ["0.2,cut,tor-0-0:agg-0-0,", "0.2,set-loss,tor-0-0:agg-0-1,0.99"]

@@ -53,6 +53,7 @@ def get_notable_labels(run: dict[str, Any], tier_name: str) -> list[str]:
     return [tier["rows"][index][0] for index in tier["notable_rows"]]
 
 
+@pytest.mark.long_running
 def test_slowed_link_is_named_and_not_a_harmless_kill(tmp_path: Path) -> None:
     experiment = Experiment(tmp_path, ["--preset=small", "--spine-link-rate=400Mbit"],
                             ["permutation", "--steps=4", "--size=2MB"])
@@ -74,6 +75,7 @@ def test_dead_spine_is_named_only_for_flows_that_it_slowed(tmp_path: Path) -> No
     assert unaffected and not any(list_faults(flow) for flow in unaffected)
 
 
+@pytest.mark.long_running
 def test_delayed_link_is_named_only_for_flows_that_it_slowed(tmp_path: Path) -> None:
     experiment = Experiment(tmp_path, ["--preset=small"],
                             ["storage", "--load=0.7", "--duration=1s"])
@@ -97,6 +99,7 @@ def test_delayed_link_is_named_only_for_flows_that_it_slowed(tmp_path: Path) -> 
     assert len(named) >= 0.9 * len(slowed) > 0
 
 
+@pytest.mark.long_running
 def test_pause_is_named_for_the_long_flows_of_its_rack(tmp_path: Path) -> None:
     experiment = Experiment(tmp_path, ["--preset=small"],
                             ["storage", "--load=0.7", "--duration=3s"])
