@@ -34,6 +34,8 @@ struct Findings {
   Violations undecided;
   // Only a stall of the traffic hosts explains some loss.
   bool has_stall_loss = false;
+  // Only a partition between machines does.
+  bool has_partition_loss = false;
 };
 
 // Returns the totals of the run's ports. Only the counts by reason stay those of all ports.
@@ -97,6 +99,15 @@ bool HasRackLocalTraffic(const Evidence& evidence, RackId rack) {
   return sum_bytes(evidence.hosts.offered_bytes[rack]) > outgoing_bytes;
 }
 
+// Returns the times at which an outage toward `peer` can have caused what `loss` gained within
+// `count_time`. A machine that ends its run in an outage stays without hosts after it.
+Interval GetOutageTime(const Evidence& evidence, const LossRecord& loss, RackId peer,
+                       Interval count_time) {
+  const bool has_left =
+      loss.reason == LossReason::kHostDisconnected && HasRunEnded(evidence, peer, count_time.begin);
+  return {has_left ? -kOpenEnd : count_time.begin, count_time.end};
+}
+
 // Whether a fault explains what `loss` gained within `count_time`. Also true if the fault can be in
 // the result of another machine.
 bool IsExplained(const Evidence& evidence, const LossRecord& loss, std::span<const RackId> peers,
@@ -111,11 +122,8 @@ bool IsExplained(const Evidence& evidence, const LossRecord& loss, std::span<con
     case LossReason::kHostDisconnected:
     case LossReason::kHoldTimeout:
       return !HasAllSurvivors(evidence) || std::ranges::any_of(peers, [&](RackId peer) {
-        // A machine that ends its run in an outage stays without hosts after it.
-        const bool has_left = loss.reason == LossReason::kHostDisconnected &&
-                              HasRunEnded(evidence, peer, count_time.begin);
         return outages.HasLongOutage(loss.rack, peer,
-                                     {has_left ? -kOpenEnd : count_time.begin, count_time.end});
+                                     GetOutageTime(evidence, loss, peer, count_time));
       });
     default:  // Traffic hosts send only valid packets.
       return false;
@@ -127,6 +135,16 @@ bool FollowsHostStall(const Evidence& evidence, const LossRecord& loss,
   return loss.reason == LossReason::kHoldTimeout && std::ranges::any_of(peers, [&](RackId peer) {
            return outages.HasHostStall(loss.rack, peer, count_time) &&
                   (peer != loss.rack || HasRackLocalTraffic(evidence, peer));
+         });
+}
+
+bool FollowsPartition(const Evidence& evidence, const LossRecord& loss,
+                      std::span<const RackId> peers, Interval count_time, OutageLog& outages) {
+  return (loss.reason == LossReason::kHoldTimeout ||
+          loss.reason == LossReason::kHostDisconnected) &&
+         std::ranges::any_of(peers, [&](RackId peer) {
+           return outages.HasPartition(loss.rack, peer,
+                                       GetOutageTime(evidence, loss, peer, count_time));
          });
 }
 
@@ -158,7 +176,10 @@ void CheckLossReasons(const Evidence& evidence, OutageLog& outages, Findings& fi
       if (IsExplained(evidence, loss, peers, time, outages)) return true;
       const bool follows_stall = FollowsHostStall(evidence, loss, peers, time, outages);
       findings.has_stall_loss |= follows_stall;
-      return follows_stall;
+      const bool follows_partition =
+          !follows_stall && FollowsPartition(evidence, loss, peers, time, outages);
+      findings.has_partition_loss |= follows_partition;
+      return follows_stall || follows_partition;
     };
     if (AreAllExplained(loss.count_times, is_explained)) continue;
     bool is_partly_explained = std::ranges::any_of(loss.count_times, is_explained);
@@ -377,6 +398,7 @@ Verdict JudgeAccounting(const Evidence& evidence) {
   Verdict verdict{.violations = std::move(findings.violations)};
   verdict.Decide(packets.sent > 0 && ambiguous_count == 0 && findings.undecided.count == 0 &&
                  !has_unexplained_switch && !findings.has_stall_loss &&
+                 !findings.has_partition_loss &&
                  (has_all_racks || !evidence.hosts.data_packets_to.empty()));
   verdict.detail =
       packets.sent == 0
@@ -396,6 +418,8 @@ Verdict JudgeAccounting(const Evidence& evidence) {
   }
   if (findings.has_stall_loss)
     verdict.detail += "; undecided because packets were given up in a stall of the hosts";
+  if (findings.has_partition_loss)
+    verdict.detail += "; undecided because packets were given up in a partition between machines";
   if (has_unexplained_switch) verdict.detail += "; a header listed an unknown switch";
   if (const uint64_t count = CountOtherTraffic(evidence, &OtherTraffic::given_up); count > 0) {
     verdict.detail += fmt::format("; {} of the lost packets were other programs'", count);

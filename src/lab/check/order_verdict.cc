@@ -103,8 +103,9 @@ struct LossFindings {
   size_t exempt_flow_count = 0;
   // Another machine has the receiver's record, the counters or the fault that decide a loss.
   bool needs_merge = false;
-  // Flows with a loss that needs a stall of the traffic hosts for its explanation.
+  // Flows with a loss that needs a stall of the traffic hosts, or a partition, for its explanation.
   size_t stalled_flow_count = 0;
+  size_t partitioned_flow_count = 0;
 };
 
 LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
@@ -113,6 +114,7 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
   std::vector<CrashCounts> lost(evidence.topology.addresses.rack_count());
   std::set<std::string_view> exempt_flows;
   std::set<std::string_view> stalled_flows;
+  std::set<std::string_view> partitioned_flows;
   bool has_long_outage = false;
   bool needs_merge = false;
   const bool is_partial = !HasAllSurvivors(evidence);
@@ -136,8 +138,12 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
       });
       continue;
     }
-    (causes.host_stall && !causes.long_outage ? stalled_flows : exempt_flows).insert(loss.flow);
-    if (causes.long_outage || causes.host_stall) {
+    const bool is_undecided = !causes.long_outage && (causes.host_stall || causes.partition);
+    (!is_undecided       ? exempt_flows
+     : causes.host_stall ? stalled_flows
+                         : partitioned_flows)
+        .insert(loss.flow);
+    if (causes.long_outage || is_undecided) {
       has_long_outage |= is_covered[loss.source] && is_covered[loss.destination];
       continue;
     }
@@ -151,7 +157,7 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
     if (!causes.is_ingress_dead_at_end) counts.unread += loss.packet_count;
   }
   CheckCrashCounts(evidence, outages, lost, has_long_outage || needs_merge, violations);
-  return {exempt_flows.size(), needs_merge, stalled_flows.size()};
+  return {exempt_flows.size(), needs_merge, stalled_flows.size(), partitioned_flows.size()};
 }
 
 }  // namespace
@@ -175,7 +181,13 @@ Verdict JudgeOrder(const Evidence& evidence) {
         fmt::format("; undecided because {} flows lost packets in a stall of the hosts",
                     findings.stalled_flow_count);
   }
-  verdict.Decide(hosts.packets.received > 0 && findings.stalled_flow_count == 0,
+  if (findings.partitioned_flow_count > 0) {
+    verdict.detail +=
+        fmt::format("; undecided because {} flows lost packets in a partition between machines",
+                    findings.partitioned_flow_count);
+  }
+  verdict.Decide(hosts.packets.received > 0 && findings.stalled_flow_count == 0 &&
+                     findings.partitioned_flow_count == 0,
                  findings.needs_merge);
   return verdict;
 }

@@ -48,6 +48,7 @@ OutageLog::OutageLog(const Evidence& evidence)
     : evidence_(evidence),
       delays_(evidence),
       pauses_(evidence),
+      partitions_(evidence),
       crashes_(evidence.topology.addresses.rack_count()),
       state_losses_(crashes_.size()),
       deaths_(crashes_.size()),
@@ -138,6 +139,11 @@ bool OutageLog::HasHostStall(RackId source, RackId destination, Interval count_t
   return IsInEffect(ListHostStalls(source, destination), count_time, source, destination, {});
 }
 
+bool OutageLog::HasPartition(RackId source, RackId destination, Interval count_time) {
+  return IsInEffect(partitions_.ListPartitions(source, destination), count_time, source,
+                    destination, GetMaxHoldTime(source));
+}
+
 Duration OutageLog::GetMaxHoldTime(RackId source) const {
   return evidence_.GetHoldTimeoutRange(source).second + kMaxQueueTime;
 }
@@ -218,7 +224,9 @@ LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
                           IsDeadAtEnd(loss.source) && has_cause(crashes.last(1)),
                           has_cause(ListDeathsSeenBySource(loss)),
                           has_cause(GetLongOutages(loss.source)[loss.destination]),
-                          has_cause(ListHostStalls(loss.source, loss.destination))};
+                          has_cause(ListHostStalls(loss.source, loss.destination)),
+                          has_timeout_loss_[loss.source] &&
+                              has_cause(partitions_.ListPartitions(loss.source, loss.destination))};
   return is_last_covered ? causes : LossCauses();
 }
 

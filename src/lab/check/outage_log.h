@@ -6,13 +6,14 @@
 
 #include "lab/check/delay_log.h"
 #include "lab/check/link_outages.h"
+#include "lab/check/partition_log.h"
 
 namespace suvi {
 
 // The events that can have caused a loss.
 struct LossCauses {
   [[nodiscard]] bool empty() const {
-    return !ingress_crash && !egress_state_loss && !long_outage && !host_stall;
+    return !ingress_crash && !egress_state_loss && !long_outage && !host_stall && !partition;
   }
 
   // By itself, it loses only the frames of GetMaxUnreadCount, or that the ToR holds at the end.
@@ -26,6 +27,8 @@ struct LossCauses {
   // The destination's hosts did not run for that long. That is no fault of the fabric, and no
   // exception: it only makes a loss undecidable.
   bool host_stall = false;
+  // The same holds for one of PartitionLog.
+  bool partition = false;
 };
 
 class OutageLog {
@@ -56,6 +59,7 @@ class OutageLog {
   // The same for a stall of hold_timeout of the hosts of `destination`. The ToRs give nothing up
   // once they have learned of its end.
   bool HasHostStall(RackId source, RackId destination, Interval count_time);
+  bool HasPartition(RackId source, RackId destination, Interval count_time);
   // An event is a cause if the packets were sent before its end, and could still be held at its
   // start. There is none unless one covers the last packet. For the destination's ToR the event is
   // its death alone, since the source must hold what its hosts send afterwards.
@@ -91,6 +95,7 @@ class OutageLog {
   const Evidence& evidence_;
   DelayLog delays_;
   PauseLog pauses_;
+  PartitionLog partitions_;
   // How far the times of different machines can disagree.
   Duration clock_error_{};
   // From each crash of a ToR to its next start.

@@ -73,6 +73,13 @@ void RackPaths::AddUnplannedPause(SwitchId id) {
   }
 }
 
+void RackPaths::AddUnplannedCut(WireIndex wire) {
+  const auto [first, second] = topology_.links[wire / 2].switches;
+  state_.Apply({.action = FaultAction::kCut, .target = first, .peer = second});
+  unplanned_cuts_.emplace(labels_.GetLabel(first), labels_.GetLabel(second));
+  unplanned_cuts_.emplace(labels_.GetLabel(second), labels_.GetLabel(first));
+}
+
 std::vector<bool> RackPaths::ListUnreachableRacks(RackId source) const {
   std::vector<bool> is_unreachable(topology_.addresses.rack_count());
   if (are_paths_known_ && snapshots_.empty()) {
@@ -134,7 +141,8 @@ std::vector<bool> RackPaths::SearchSnapshots(RackId source) const {
     if (label < is_unreachable.size()) is_unreachable[label] = false;
     if (label != source && is_drained(label)) continue;
     for (const SwitchLabel neighbor : ListNeighbors(label)) {
-      if (reached.contains(neighbor) || std::ranges::count(ListNeighbors(neighbor), label) == 0) {
+      if (reached.contains(neighbor) || unplanned_cuts_.contains({label, neighbor}) ||
+          std::ranges::count(ListNeighbors(neighbor), label) == 0) {
         continue;
       }
       reached.insert(neighbor);

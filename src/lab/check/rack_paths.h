@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <variant>
 
@@ -33,6 +34,8 @@ class RackPaths {
   void Apply(const PathChange& change);
   // Takes switch `id` for paused, whatever its snapshot shows.
   void AddUnplannedPause(SwitchId id);
+  // Takes the link of `wire` for cut, whatever the snapshots show.
+  void AddUnplannedCut(WireIndex wire);
   // Indexed by RackId. While the paths are unknown, only a ToR that does not run is unreachable.
   [[nodiscard]] std::vector<bool> ListUnreachableRacks(RackId source) const;
 
@@ -50,6 +53,8 @@ class RackPaths {
   std::vector<DrainChange> drains_;
   // The latest of each switch.
   std::map<SwitchLabel, const SwitchSnapshot*> snapshots_;
+  // The ends of each such link, in both orders.
+  std::set<std::pair<SwitchLabel, SwitchLabel>> unplanned_cuts_;
   bool are_paths_known_ = true;
 };
 

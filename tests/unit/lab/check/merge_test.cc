@@ -182,6 +182,36 @@ TEST(MergeTest, PartitionExemptsDiscardedCopiesButNoLoss) {
   EXPECT_THAT(run_partition(true)[Promise::kOrder], FailsWith("lost 1"));
 }
 
+// The underlay drops the datagrams between tor-1-0 and `neighbors` for `period_count` periods.
+// tor-0-0 gives up a packet to it, which it sends `send_period` periods after that begins.
+Verdicts JudgePartition(const std::vector<std::string>& neighbors, int period_count,
+                        int send_period = 0) {
+  Topology topology = MakeTestTopology({{"tor-1-0"}});
+  topology.settings.hold_timeout = 100 * kPeriod;
+  auto parts = RunOnMachines(topology, [&](ScriptedRun& run) {
+    run.Advance(30);
+    for (const std::string& name : neighbors) run.DropDatagrams("tor-1-0", name, period_count);
+    run.Advance(send_period);
+    run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
+    run.Advance(150);
+  });
+  // The script offers the load on both machines, and the merge would add it up.
+  parts.at(1).evidence.hosts.offered_bytes[0].clear();
+  return MergeRunResults(std::move(parts)).verdicts;
+}
+
+TEST(MergeTest, OnlyALongPartitionOfAllPathsMakesATimeoutUndecided) {
+  const std::vector<std::string> neighbors = {"agg-1-0", "agg-1-1"};
+  const Verdicts explained = JudgePartition(neighbors, 100);
+  EXPECT_THAT(explained[Promise::kOrder], IsNotExercised());
+  EXPECT_THAT(explained[Promise::kAccounting], IsNotExercised());
+  for (const Verdicts& verdicts : {JudgePartition({"agg-1-0"}, 100), JudgePartition(neighbors, 80),
+                                   JudgePartition(neighbors, 100, 2000)}) {
+    EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("without a crash"));
+    EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("no fault explains"));
+  }
+}
+
 TEST(MergeTest, NamesTheStarvedMachineAndTheLossyPair) {
   const auto parts = RunOnMachines(MakeTestTopology({{"spine-0-0"}, {"spine-1-0"}}), [](ScriptedRun&
                                                                                             run) {
