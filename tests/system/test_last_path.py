@@ -73,6 +73,31 @@ def test_command_fails_if_the_other_path_fails_while_it_waits(make_fabric: MakeF
     assert_delivery(fabric.connect_host(0), fabric.connect_host(1))
 
 
+@pytest.mark.parametrize("command", ["drain", "apply"])
+def test_one_of_two_simultaneous_withdrawals_of_the_last_paths_succeeds(make_fabric: MakeFabric,
+                                                                        command: str) -> None:
+    settings = {"probe_period": "200ms"}
+    first, second, graph = start_graph_on_two_machines(make_fabric, "tor-0", "tor-2", "agg-0",
+                                                       settings=settings)
+    machines = {"tor-1:agg-0": first, "tor-1:agg-1": second}
+    # Neither machine then hears of the other's drain before it has begun its own.
+    for link in ("tor-1:agg-0", "tor-0:agg-1", "tor-2:agg-1"):
+        for machine in (first, second):
+            machine.run("fault", "set-delay", link, "150ms")
+    wait_until(lambda: all(machine.run("health", expected_status=None).returncode == 0
+                           for machine in machines.values()))
+    processes = [
+        machine.spawn("drain", link, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        if command == "drain" else
+        spawn_apply(machine, settings=settings,
+                    **graph | {"links": [other for other in graph["links"] if other != link]})
+        for link, machine in machines.items()]
+    outputs = [process.communicate()[0] for process in processes]
+    assert sorted(process.returncode for process in processes) == [0, 3], outputs
+    assert "path between tor-0 and tor-1" in "".join(outputs)
+    assert_delivery(first.connect_host(0), second.connect_host(1))
+
+
 @pytest.mark.parametrize("remote_command", [
     "drain tor-0:agg-0", "drain agg-0", "drain tor-1:agg-0", "fault cut tor-1:agg-0"])
 def test_path_that_ends_on_another_machine_is_no_path(make_fabric: MakeFabric,

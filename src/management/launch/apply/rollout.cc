@@ -406,7 +406,7 @@ void Rollout::WaitForRemovedLinks(const Fabric& previous, const std::vector<uint
     const TimePoint end_time = GetMonotonicTime() + std::min(settle_time, transaction_.timeout());
     do {
       transaction_.SleepFor(std::min(end_time - GetMonotonicTime(),
-                                     GetPathCheckInterval(previous.topology().settings)));
+                                     GetDrainCheckInterval(previous.topology().settings)));
       if (undone_ == nullptr) RequirePathsWithoutLinks(previous, links, /*is_leased=*/true);
     } while (GetMonotonicTime() < end_time);
   };

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <map>
+#include <random>
 
 #include "base/errors.h"
 #include "management/launch/maintenance/drain_record.h"
@@ -12,6 +13,13 @@ namespace suvi {
 namespace {
 
 constexpr int kCheckIntervalPeriods = 10;
+// Longer than the flood of a drain, and short enough to restore a path within the failover bound.
+constexpr int kDrainCheckIntervalPeriods = 3;
+// Two machines whose drains have collided resume them after a random backoff of up to this many
+// periods for each collision, so that the later one sees the earlier one's drain.
+constexpr int kBackoffPeriods = 10;
+// A path that has been missing this often is no replacement.
+constexpr int kMaxSuspensionCount = 8;
 constexpr const char* kUnrecordedCause = "the map does not show the drain of the removed links";
 
 // The paths of each condition that a withdrawal must leave.
@@ -107,10 +115,10 @@ std::optional<std::array<SwitchId, 2>> FindSwitchesWithoutCertainPath(
 }
 
 // Returns why this machine may not decide on `withdrawal`, or has not recorded it; empty if it may.
-// `topology` has only the racks that stay.
+// `topology` has only the racks that stay. With `is_drained`, the maps must show the links' drains.
 std::string FindRecordObstacle(const Fabric& fabric, const Topology& topology,
                                const FabricView& view, const Withdrawal& withdrawal,
-                               const PathRequirement& requirement) {
+                               const PathRequirement& requirement, bool is_drained) {
   if (fabric.local_switches().size() == topology.switches.size()) return "";
   const std::set<SwitchId> reached = FindReachedSwitches(fabric, view);
   const bool is_removal = withdrawal.flooding_switches.empty();
@@ -137,11 +145,23 @@ std::string FindRecordObstacle(const Fabric& fabric, const Topology& topology,
                         "too few of the "
                         "racks to announce the drain";
   }
-  if (withdrawal.is_leased && !RecordLinkDrains(fabric, view, links)) return kUnrecordedCause;
+  if (is_drained && !RecordLinkDrains(fabric, view, links)) return kUnrecordedCause;
   return "";
 }
 
+Duration DrawBackoff(const Transaction& transaction, Duration probe_period) {
+  if (!transaction.has_leases()) return {};
+  const Duration limit = (transaction.suspension_count() + 1) * kBackoffPeriods * probe_period;
+  std::random_device device;
+  return Duration(std::uniform_int_distribution<Duration::rep>(0, limit.count())(device));
+}
+
 }  // namespace
+
+Duration GetDrainCheckInterval(const Settings& settings) {
+  return std::min(kDrainCheckIntervalPeriods * settings.probe_period.value(),
+                  GetPathCheckInterval(settings));
+}
 
 Duration GetPathCheckInterval(const Settings& settings) {
   return std::min(
@@ -156,8 +176,9 @@ std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fa
       std::min(topology.addresses.rack_count(), withdrawal.kept_rack_count) + 1);
   // Links are briefly down after a stall or a restart. A short --timeout does not end this wait.
   const Duration dead_interval = kDeadIntervalPeriods * topology.settings.probe_period.value();
+  const Duration backoff = DrawBackoff(transaction, topology.settings.probe_period.value());
   const Duration extra_time =
-      GetPathCheckInterval(topology.settings) + dead_interval - transaction.timeout();
+      GetPathCheckInterval(topology.settings) + dead_interval + backoff - transaction.timeout();
   std::optional<std::array<RackId, 2>> dependent_racks;
   // A path that was missing counts only once it has lasted, because a flapping link is up at times.
   TimePoint stable_time;
@@ -169,7 +190,8 @@ std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fa
     const auto racks = requirement.FindRacksWithWorsePath(*view);
     if (!racks && withdrawal.needs_record) {
       if (const std::string cause =
-              FindRecordObstacle(fabric, topology, *view, withdrawal, requirement);
+              FindRecordObstacle(fabric, topology, *view, withdrawal, requirement,
+                                 withdrawal.is_leased && !transaction.are_drains_suspended());
           !cause.empty()) {
         unknown_state_cause = cause;
         // The flood takes time to reach the other machines.
@@ -177,11 +199,17 @@ std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fa
         return false;
       }
     }
-    if (racks) stable_time = GetMonotonicTime() + dead_interval;
-    if (racks) dependent_racks = racks;
-    return !racks && GetMonotonicTime() >= stable_time;
+    if (!racks) return GetMonotonicTime() >= stable_time;
+    dependent_racks = racks;
+    transaction.SuspendDrains();
+    const bool may_resume = transaction.suspension_count() < kMaxSuspensionCount;
+    stable_time = may_resume ? GetMonotonicTime() + dead_interval + backoff : kNever;
+    return false;
   };
-  if (transaction.WaitUntil(has_other_paths, extra_time)) return std::nullopt;
+  if (transaction.WaitUntil(has_other_paths, extra_time)) {
+    transaction.ResumeDrains();
+    return std::nullopt;
+  }
   if (!dependent_racks) {
     const bool is_removal = withdrawal.needs_record && withdrawal.flooding_switches.empty();
     throw OperationError("cannot check for a last path: " + unknown_state_cause +

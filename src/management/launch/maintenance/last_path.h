@@ -31,12 +31,17 @@ struct Withdrawal {
   bool is_leased = false;
 };
 
-// How long a lost path may go unnoticed, and how long FindDependentRacks waits for its return.
+// How long FindDependentRacks waits for the return of a lost path, and how long that loss may go
+// unnoticed once the traffic has left a drained part.
 Duration GetPathCheckInterval(const Settings& settings);
+// The interval of the checks until then, which find a drain that another machine has just begun.
+Duration GetDrainCheckInterval(const Settings& settings);
 
 // Returns "A and B", the names of two ToRs whose last path `withdrawal` takes. Ignores the drains
 // that `transaction` has leased. Throws OperationError if the state of remote switches is unknown,
 // as it is with `needs_record` on the smaller side of a partition.
+//
+// While a path is missing, the leased drains are suspended. They stay so unless it returns.
 std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fabric& fabric,
                                               const Withdrawal& withdrawal);
 

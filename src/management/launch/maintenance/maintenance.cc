@@ -95,14 +95,15 @@ std::vector<Drain*> ListDrains(const Fabric& fabric, const DrainTarget& target) 
   return drains;
 }
 
-// Calls `change`, and logs it if it has drained or undrained `target`.
+// Calls `change`, and logs it if it has drained or undrained `target`. With `has_lease`, `target`
+// counts as drained before, although the lease may be suspended.
 void ChangeDrain(const Fabric& fabric, const DrainTarget& target,
-                 const std::function<void()>& change) {
+                 const std::function<void()>& change, bool has_lease = false) {
   const auto is_drained = [&] {
     return std::ranges::any_of(ListDrains(fabric, target),
                                [](const Drain* drain) { return drain->Get(); });
   };
-  const bool was_drained = is_drained();
+  const bool was_drained = has_lease || is_drained();
   change();
   if (is_drained() == was_drained) return;
   fabric.LogActionOrWarn({.time = GetMonotonicTime(),
@@ -158,7 +159,7 @@ bool WaitForTrafficToLeave(Transaction& transaction, const DrainTarget& target, 
     if (std::exchange(previous_packet_count, packet_count) != packet_count)
       last_activity_time = now;
     const bool is_idle = now - last_activity_time >= settle_time;
-    if (is_idle || now - path_check_time >= GetPathCheckInterval(fabric.topology().settings)) {
+    if (is_idle || now - path_check_time >= GetDrainCheckInterval(fabric.topology().settings)) {
       RequireAlternatePaths(transaction, target, is_permanent);
       path_check_time = GetMonotonicTime();
     }
@@ -190,7 +191,8 @@ void RunDrained(Transaction& transaction, const DrainTarget& target, bool is_per
   } catch (...) {
     error = std::current_exception();
   }
-  ChangeDrain(fabric, target, [&] { transaction.EndDrains(); });
+  ChangeDrain(
+      fabric, target, [&] { transaction.EndDrains(); }, transaction.has_leases());
   if (error) std::rethrow_exception(error);
 }
 

@@ -75,6 +75,7 @@ bool Transaction::Poll(Duration duration, const std::function<bool()>& condition
 }
 
 void Transaction::RenewLeases() {
+  if (are_drains_suspended_) return;
   const TimePoint end_time = GetMonotonicTime() + lease_duration_;
   SetLeaseEnds(end_time);
   if (leases_.empty()) return;
@@ -95,7 +96,7 @@ TimePoint Transaction::GetDrainDeadline() const {
 }
 
 void Transaction::RunDueDrainChecks() {
-  if (GetMonotonicTime() < GetDrainDeadline()) return;
+  if (are_drains_suspended_ || GetMonotonicTime() < GetDrainDeadline()) return;
   // The waits of a check must not start another. After a failure, none is left.
   auto checks = std::exchange(drain_checks_, {});
   RunDrainCheck([&] {
@@ -131,11 +132,30 @@ void Transaction::ThrowIfStopRequested() {
 
 void Transaction::LeaseDrain(const Fabric& fabric, SwitchId id,
                              std::optional<SwitchLabel> neighbor) {
-  fabric.ApplyChange(
-      {.kind = ChangeKind::kLease, .target = fabric.labels().GetLabel(id), .peer = neighbor}, [&] {
-        leases_.push_back({fabric.GetSharedState(id), neighbor});
-        RenewLeases();
-      });
+  BeginLease({fabric.GetSharedState(id), fabric.labels().GetLabel(id), neighbor});
+}
+
+void Transaction::BeginLease(const Lease& lease) {
+  fabric().ApplyChange({.kind = ChangeKind::kLease, .target = lease.label, .peer = lease.neighbor},
+                       [&] {
+                         leases_.push_back(lease);
+                         RenewLeases();
+                       });
+}
+
+void Transaction::SuspendDrains() {
+  if (leases_.empty() || std::exchange(are_drains_suspended_, true)) return;
+  ++suspension_count_;
+  SetLeaseEnds({});
+  fabric().LogChange({.kind = ChangeKind::kRelease});
+  logged_lease_end_time_ = {};
+}
+
+void Transaction::ResumeDrains() {
+  if (!std::exchange(are_drains_suspended_, false)) return;
+  lease_end_time_ = kNever;
+  for (const Lease& lease : std::exchange(leases_, {})) BeginLease(lease);
+  has_lease_expired_ = true;
 }
 
 void Transaction::EndDrains() {
@@ -145,13 +165,15 @@ void Transaction::EndDrains() {
   logged_lease_end_time_ = {};
   lease_duration_ = kLeaseDuration;
   expiry_count_ = 0;
+  suspension_count_ = 0;
+  are_drains_suspended_ = false;
   lease_end_time_ = kNever;
   has_lease_expired_ = false;
   ClearDrainChecks();
 }
 
 void Transaction::SetLeaseEnds(TimePoint time) const {
-  for (const auto& [state, neighbor] : leases_) {
+  for (const auto& [state, label, neighbor] : leases_) {
     if (!neighbor) {
       state.is_drained().SetLeaseEnd(time);
     } else if (const std::optional<PortIndex> port = state.FindPort(*neighbor)) {

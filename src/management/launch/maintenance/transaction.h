@@ -46,6 +46,14 @@ class Transaction {
   void LeaseDrain(const Fabric& fabric, SwitchId id,
                   std::optional<SwitchLabel> neighbor = std::nullopt);
   void EndDrains();
+  [[nodiscard]] bool has_leases() const { return !leases_.empty(); }
+  // Returns the leased parts to service until ResumeDrains, after which the drains count as having
+  // expired. No drain check runs meanwhile.
+  void SuspendDrains();
+  void ResumeDrains();
+  [[nodiscard]] bool are_drains_suspended() const { return are_drains_suspended_; }
+  // Since EndDrains.
+  [[nodiscard]] int suspension_count() const { return suspension_count_; }
   // Calls `check` until the leased drains have not expired during a call. They expire while the
   // command is suspended, and other machines then count on the drained parts again.
   void RunDrainCheck(const std::function<void()>& check);
@@ -60,12 +68,14 @@ class Transaction {
  private:
   struct Lease {
     SharedState state;
+    SwitchLabel label;
     // Not a port, since a handover can renumber those.
     std::optional<SwitchLabel> neighbor;
   };
 
   bool Poll(Duration duration, const std::function<bool()>& condition);
   void ThrowIfStopRequested();
+  void BeginLease(const Lease& lease);
   void RenewLeases();
   void RunDueDrainChecks();
   void SetLeaseEnds(TimePoint time) const;
@@ -84,6 +94,8 @@ class Transaction {
   // Doubles at each expiry after the first, so that a slow step fits when it is repeated.
   Duration lease_duration_;
   int expiry_count_ = 0;
+  int suspension_count_ = 0;
+  bool are_drains_suspended_ = false;
   // Of `leases_`; kNever if there are none.
   TimePoint lease_end_time_ = kNever;
   // The latest in the action log.
