@@ -58,7 +58,18 @@ the last flow is within 3% of the median. A loss then cost three round trips, du
 | Shorter (096cfacb) | 15.1, 5.2, 10.4 | 27.5, 21.5, 24.6 | 13.6, 10.4, 11.4 |
 | **As before** | 1.3, 0.7, 0.9 | 22.6, 22.0, 22.6 | 10.9, 11.0, 10.4 |
 
-The price is in the simulator, whose sockets do overflow: one of 28 `overload` seeds falls to 68% of its best goodput again. A rule that serves both would shorten the timers only after a neighbor has reported an overflow.
+The price was in the simulator, whose sockets do overflow: one of 28 `overload` seeds fell to 68% of its best goodput again.
+
+**Both changes now apply only for 32 batches after a neighbor has reported that its socket dropped this ToR's datagrams.** A machine whose sockets do not overflow keeps the longer timers. Simulated; the last two columns
+are for the 23 of 32 seeds that resend over 0.05% at four times the nominal rate:
+
+| Shorter after an overflow | Seed 24, % of its best goodput | Change of the goodput, mean | Range |
+|---|---|---|---|
+| Nothing | 68 | | |
+| The time until an overtaken copy is lost | Not run | +2.7% | -1.7 to +11.5% |
+| **That, and the wait before a request** | 82 | +3.2% | -3.4 to +11.5% |
+
+A ToR learns only of overflows at its own neighbors. Passing on those of other tiers would need a flag in the reports, and seed 24 gave the same result with timers that were always short.
 
 ## Idle cores at the end of an overload
 

@@ -25,7 +25,11 @@ class OverloadControl {
     remaining_batch_count_ = is_overloaded() || marked_fraction_ > kMaxMarkedFraction
                                  ? kHoldDownBatchCount
                                  : std::max(remaining_batch_count_ - 1, 0);
+    overflow_batch_count_ = std::max(overflow_batch_count_ - 1, 0);
   }
+
+  // A neighbor reports that its socket has dropped datagrams of this switch.
+  void RecordSocketOverflow() { overflow_batch_count_ = kHoldDownBatchCount; }
 
   // A datagram arrived `wait` before the batch began.
   void RecordDatagramWait(Duration wait) {
@@ -41,6 +45,10 @@ class OverloadControl {
   [[nodiscard]] bool is_overloaded() const { return mean_lateness_periods_ > kToleratedPeriods; }
   // Whether this ToR, or a large part of its traffic's paths, have recently been short of CPU time.
   [[nodiscard]] bool is_fabric_overloaded() const { return remaining_batch_count_ > 0; }
+  // Whether that shortage has recently lost copies, and not only delayed them.
+  [[nodiscard]] bool is_losing_copies() const {
+    return is_fabric_overloaded() && overflow_batch_count_ > 0;
+  }
 
  private:
   static constexpr double kToleratedPeriods = 0.25;
@@ -64,6 +72,7 @@ class OverloadControl {
   double batch_lateness_periods_ = 0;
   double marked_fraction_ = 0;
   int remaining_batch_count_ = 0;
+  int overflow_batch_count_ = 0;
 };
 
 }  // namespace suvi

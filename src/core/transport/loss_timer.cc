@@ -37,6 +37,11 @@ void LossTimer::BeginLossDetection() {
       delay_.round_trip() + lateness + std::max({GetReorderWindow(), delay_.GetSpread(), lateness});
   // Among late switches, the report of a copy that has arrived can outlast any timer.
   min_lead_ = context_.overload.is_fabric_overloaded() ? context_.limits.dead_interval : Duration();
+  if (!context_.overload.is_losing_copies()) return;
+  // The lead then replaces the spread and the measured lags. Without an overflow, that would only
+  // resend the copies of slower paths; see journal/overload-stragglers.md.
+  loss_delay_ = std::min(
+      loss_delay_, arrived_round_trip_ + std::max(min_lead_, reorder_window_.GetMinSize(delay_)));
 }
 
 bool LossTimer::CheckLoss(TimePoint send_time) {
@@ -62,9 +67,12 @@ void LossTimer::RecordFailedRetry() {
 // long one is over.
 Duration LossTimer::GetProbeTimeout() const {
   const SwitchLimits& limits = context_.limits;
+  const OverloadControl& overload = context_.overload;
+  const Duration round_trip = delay_.round_trip() + delay_.GetSpread() / 2;
+  // Under overload, an earlier request would lack the lead that proves a loss.
+  const Duration lead = overload.is_fabric_overloaded() ? limits.dead_interval : Duration();
   const Duration timeout =
-      delay_.round_trip() + delay_.GetSpread() / 2 +
-      (context_.overload.is_fabric_overloaded() ? limits.dead_interval : Duration());
+      overload.is_losing_copies() ? std::max(round_trip, lead) : round_trip + lead;
   return std::max(std::min(timeout, limits.queue_timeout), limits.round_trip);
 }
 

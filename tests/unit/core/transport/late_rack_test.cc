@@ -193,6 +193,26 @@ TEST(LateRackTest, UnderOverloadOnlyAMuchLaterRecordShowsALoss) {
   EXPECT_EQ(tors.ingress.counters->retransmitted.Get(), 1);
 }
 
+// Returns the time from a copy's loss to its retransmission, under overload.
+Duration MeasureRecoveryTime(bool has_socket_overflow) {
+  TorPair tors(1);
+  tors.RunPeriods(20, 4 * kServiceRate, kServiceRate);
+  while (tors.ingress.counters->GetInCustody() > 0) tors.RunPeriods(1, 0, kServiceRate);
+  EXPECT_TRUE(tors.ingress.context.overload.is_fabric_overloaded());
+  if (has_socket_overflow) tors.ingress.context.overload.RecordSocketOverflow();
+  tors.OfferPackets(1);
+  tors.fifo.clear();
+  const TimePoint send_time = tors.ingress.context.now;
+  while (tors.ingress.counters->retransmitted.Get() == 0)
+    tors.ingress.RunFor(tors.ingress.limits.probe_period, tors.egress);
+  return tors.ingress.context.now - send_time;
+}
+
+TEST(LateRackTest, OnlyASocketOverflowShortensTheRecoveryUnderOverload) {
+  EXPECT_LE(MeasureRecoveryTime(true) + MakeTestConfig().probe_period() * kDeadIntervalPeriods,
+            MeasureRecoveryTime(false));
+}
+
 // The ToR asks its router whenever it schedules or checks a channel. Here, each of `channel_count`
 // channels has one packet that waits for the rack's window.
 size_t CountRouterQueries(HostPortIndex channel_count,

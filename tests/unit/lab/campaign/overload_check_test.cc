@@ -1,6 +1,5 @@
 #include "lab/campaign/overload_check.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "lab/campaign/violation.h"
@@ -26,9 +25,8 @@ TEST(OverloadCheckTest, SocketOverflowTakesNoLinkDown) {
   EXPECT_EQ(MeasureLoad(GenerateOverloadScenario(1025), 370'723).link_failure_count, 0);
 }
 
-TEST(KnownIssueTest, OverloadWithSocketOverflowsKeepsItsGoodput) {
-  const OverloadResult result = MeasureOverload(GenerateOverloadScenario(24));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(CheckOverload(result)), "CheckOverload");
+TEST(OverloadCheckTest, OverloadWithSocketOverflowsKeepsItsGoodput) {
+  EXPECT_NO_THROW(CheckOverload(MeasureOverload(GenerateOverloadScenario(24))));
 }
 
 }  // namespace
