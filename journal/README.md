@@ -93,6 +93,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [overload-stragglers.md](overload-stragglers.md) | A step's last flows under a shortage of CPU time |
 | [physical-limits.md](physical-limits.md) | Known issues that no design removes |
 | [link-scheduler.md](link-scheduler.md) | One scheduler for each link |
+| [backlog-duration.md](backlog-duration.md) | How long a backlog stays one class lower |
 | [classes-at-the-edge.md](classes-at-the-edge.md) | Classes in admission, in the channels and at the host port |
 | [fragments-across-classes.md](fragments-across-classes.md) | Keeping datagrams reassemblable while classes pass each other |
 | [packet-runs.md](packet-runs.md) | Runs of a stream host's packets |

@@ -168,8 +168,11 @@ TimePoint EmulatedSwitch::FinishBatch() {
   Parts& parts = *parts_;
   parts.core.SetTransitDrained(parts.state.is_drained().Get(parts.now));
   for (size_t port = 0; port < parts.config.host_ports.size(); ++port) {
-    parts.wires.waits().RecordHostState(
-        port, kAllClasses & ~parts.core.GetHostPort(port).GetAcceptedClasses());
+    HostPort& host_port = parts.core.GetHostPort(port);
+    const ClassSet paused_classes = kAllClasses & ~host_port.GetAcceptedClasses();
+    parts.wires.waits().RecordHostState(port, paused_classes);
+    if (paused_classes != 0 || parts.wires.timing().GetHostInputTime(port) > parts.now)
+      host_port.RecordInputWait();
   }
   TimePoint deadline = parts.core.FinishBatch();
   deadline = std::min(

@@ -39,6 +39,8 @@ class HostPort {
     const std::optional<HostLocation> host = context_.config.addresses.FindOwner(destination);
     return !host || ingress_.HasCapacity(index_, {*host, traffic_class});
   }
+  // The batch ends while the host link's rate or a full buffer holds the input back.
+  void RecordInputWait() { ingress_.RecordInputWait(index_); }
   // Stale input is that of a host that has left. It is forwarded, but its MAC address is ignored.
   void SetInputStale(bool is_stale) { is_input_stale_ = is_stale; }
   // One commit counts the frame in rx_frames and rx_bytes, and accepts or refuses it.

@@ -112,6 +112,13 @@ class AdmissionLedger {
                kThresholdFactor * (limits_.ingress_buffer_size - ingress_size);
   }
 
+  [[nodiscard]] bool IsPortCongested(HostPortIndex index) const {
+    const Port& port = ports_[index];
+    return std::ranges::any_of(port.buffers, [&](const Buffer& buffer) {
+      return 2 * buffer.size >= limits_.ingress_buffer_size || ExceedsService(port, buffer, 0.5);
+    });
+  }
+
   // Whether the host waits while its port has no capacity. Otherwise it loses packets.
   void SetPausable(HostPortIndex index, bool is_pausable) {
     ports_[index].is_pausable = is_pausable;

@@ -37,6 +37,15 @@ class ChannelAccounts {
     return array_ == nullptr ? predicate(only_account_)
                              : std::any_of(array_.get(), array_.get() + port_count_, predicate);
   }
+  // Of the ports that have packets. A channel with one account counts its latest port.
+  template <typename Predicate>
+  [[nodiscard]] bool HasAnyPort(Predicate predicate) const {
+    if (array_ == nullptr) return predicate(only_port_);
+    for (size_t port = 0; port < port_count_; ++port) {
+      if (array_[port].size > 0 && predicate(port)) return true;
+    }
+    return false;
+  }
 
  private:
   void AddPort(HostPortIndex port) {

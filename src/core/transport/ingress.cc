@@ -83,7 +83,7 @@ IngressChannel& Ingress::CreateChannel(ChannelKey key) {
   ++paths_[key.host.rack].channel_count;
   channel = channels_.Create(
       IngressChannel::Environment{context_, router_, ledger_, sender_pool_, drop_budget_, stalls_,
-                                  own_backlog_end_time_, sent_hints_},
+                                  port_backlogs_, sent_hints_},
       key, identity, paths_[key.host.rack], unsettled_classes_[GetHostIndex(key.host)]);
   if (identity.has_history) channel->RestoreHistory(GetHistory(key));
   TrackClassOrder(*channel);
@@ -253,14 +253,6 @@ void Ingress::HandleStall(Duration duration) {
   RecordOwnOutage(duration);
   // Pacing and the loss timers go on during the stall, as the fabric does.
   stalls_.RecordStall(duration, context_.now, context_.limits);
-}
-
-void Ingress::RecordOwnOutage(Duration duration) {
-  const SwitchLimits& limits = context_.limits;
-  if (duration <= IngressChannel::kMinBacklogPeriods * limits.probe_period) return;
-  const Duration drain_time =
-      IngressChannel::kDrainTimeFactor * std::min(duration, limits.give_up_timeout);
-  own_backlog_end_time_ = std::max(own_backlog_end_time_, context_.now + drain_time);
 }
 
 void Ingress::UpdateDeadline(IngressChannel& channel) {

@@ -58,7 +58,8 @@ class Ingress {
   void UpdatePath(RackId rack);
   void HandleStall(Duration duration);
   // This ToR has just read no host for `duration`, so their traffic is a backlog for a while.
-  void RecordOwnOutage(Duration duration);
+  void RecordOwnOutage(Duration duration) { port_backlogs_.RecordOutage(duration); }
+  void RecordInputWait(HostPortIndex port) { port_backlogs_.RecordInputWait(port); }
   // Asks some silent racks for an answer, so that a later packet need not wait for one.
   void EndPeriod();
 
@@ -201,7 +202,7 @@ class Ingress {
   SenderQueue::SenderPool sender_pool_;
   size_t drop_budget_ = 0;
   GiveUpTimer::Stalls stalls_;
-  TimePoint own_backlog_end_time_ = TimePoint::min();
+  PortBacklogs port_backlogs_{context_, ledger_};
   ObjectPool<IngressChannel> channels_;
   // By index in channels_: when each needs RunTimers. An idle one is destroyed by the next call.
   DeadlineTable timer_deadlines_;

@@ -22,7 +22,7 @@ IngressChannel::IngressChannel(const Environment& environment, ChannelKey key,
       router_(environment.router),
       ledger_(environment.ledger),
       drop_budget_(environment.drop_budget),
-      own_backlog_end_time_(environment.own_backlog_end_time),
+      port_backlogs_(environment.port_backlogs),
       sent_hints_(environment.sent_hints),
       accounts_(context_.config.host_ports.size()),
       identity_(identity),
@@ -222,6 +222,7 @@ void IngressChannel::SendNewPacket() {
       *context_.custody, *packet, identity_.target,
       context_.now - packet->queue_time > kEcnRoundTrips * class_path_.delay.GetNominalRoundTrip());
   Transmit(*packet);
+  if (has_backlog_) ExtendBacklog();
   // Ingress has prefetched for the packets of this batch.
   const Packet* next = queue_.PredictNextPacket();
   if (next != nullptr && next->queue_time != context_.now) {

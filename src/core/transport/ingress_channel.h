@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/transport/channel_accounts.h"
+#include "core/transport/backlog_timer.h"
 #include "core/transport/class_order.h"
 #include "core/transport/congestion_window.h"
 #include "core/transport/give_up_timer.h"
@@ -55,13 +55,6 @@ class IngressChannel {
  public:
   using Account = AdmissionLedger::Account;
 
-  // After an outage the destination's link is full, so an account above its fair share still grows
-  // while the others drain. At 80% load, all backlogs take this many times the outage to drain.
-  static constexpr int kDrainTimeFactor = 4;
-  // A ToR whose whole backlog takes less time on one link cannot delay other traffic beyond the
-  // promise, so a brief silence costs no channel its class.
-  static constexpr int kMinBacklogPeriods = 10;
-
   struct Environment {
     SwitchContext& context;
     RecordRouter& router;
@@ -70,8 +63,7 @@ class IngressChannel {
     // How many more queued packets the channels may drop in this batch.
     size_t& drop_budget;
     const GiveUpTimer::Stalls& stalls;
-    // Until then, the hosts send what waited for this ToR.
-    const TimePoint& own_backlog_end_time;
+    const PortBacklogs& port_backlogs;
     SentPacketHints& sent_hints;
   };
 
@@ -92,7 +84,7 @@ class IngressChannel {
   }
   // The backlog of an outage of either end yields on the links and at the host port.
   [[nodiscard]] bool IsBacklog() const {
-    return (has_backlog_ && IsDraining()) || context_.now < own_backlog_end_time_;
+    return (has_backlog_ && IsDraining()) || port_backlogs_.HasBacklog(accounts_);
   }
   [[nodiscard]] TrafficClass GetSchedulingClass() const {
     return IsBacklog() ? GetBacklogClass(traffic_class_) : traffic_class_;
@@ -260,6 +252,7 @@ class IngressChannel {
   void HoldPacketsBehindLoss();
   void CheckDestination();
   void RecordOutage(RouteStatus route);
+  void ExtendBacklog();
   void GiveUpSentPackets(LossReason reason);
   void MarkUnsettled();
   void DropQueuedPackets(TimePoint cutoff_time, LossReason reason);
@@ -269,7 +262,7 @@ class IngressChannel {
   RecordRouter& router_;
   AdmissionLedger& ledger_;
   size_t& drop_budget_;
-  const TimePoint& own_backlog_end_time_;
+  const PortBacklogs& port_backlogs_;
   SentPacketHints& sent_hints_;
   ChannelAccounts accounts_;
   ChannelIdentity& identity_;
@@ -300,6 +293,9 @@ class IngressChannel {
   uint64_t described_end_ = UINT64_MAX;
   // See ChannelHistory.
   TimePoint hold_end_time_ = TimePoint::min();
+  BacklogExtension backlog_extension_;
+  // What one host can have sent during the latest outage, in bytes.
+  size_t max_backlog_size_ = 0;
   // When the channel last found its rack silent.
   TimePoint silence_time_ = TimePoint::min();
   // No packet of sent_ was accepted later.

@@ -340,12 +340,27 @@ void IngressChannel::RecordOutage(RouteStatus route) {
   const bool is_rack_outage = !IsRouteUsable(route);
   TimePoint& end_time = is_rack_outage ? path_.hold_end_time : hold_end_time_;
   end_time = std::max(end_time, context_.now + kDrainTimeFactor * duration);
+  backlog_extension_.Allow(duration, context_.now);
+  max_backlog_size_ =
+      std::max(max_backlog_size_, static_cast<size_t>(limits.host_rate.GetBytesIn(duration)));
   if (!IsRackSilent()) return;
   path_.is_silent = true;
   silence_time_ = context_.now;
   // The flight has grown for a round trip without reports, and a paused ToR will acknowledge all of
   // it at once. Keeping it would make the burst larger after each pause in a series.
   window_.ShrinkToFlight(duration > 2 * class_path_.delay.round_trip() ? 0.5 : 1);
+}
+
+// An account that was congested before the outage, or has grown beyond what the outage explains,
+// needs backpressure instead.
+void IngressChannel::ExtendBacklog() {
+  if (queue_.empty()) backlog_extension_ = {};
+  if (!IsDraining() || accounts_.HasAny([&](const Account& account) {
+        return account.is_congested || account.size > max_backlog_size_;
+      })) {
+    return;
+  }
+  hold_end_time_ = std::max(hold_end_time_, backlog_extension_.GetEndTime(context_));
 }
 
 void IngressChannel::GiveUpSentPackets(LossReason reason) {

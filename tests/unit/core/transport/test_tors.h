@@ -34,7 +34,7 @@ class RecordingRouter : public RecordRouter {
     return is_suspect ? RouteStatus::kSuspect : RouteStatus::kTrusted;
   }
   [[nodiscard]] bool CanSend(RackId /*rack*/, TrafficClass /*scheduling_class*/) const override {
-    return can_send;
+    return can_send && (log == nullptr || log->size() < max_log_size);
   }
   void SendData(Packet* packet, PathTiming /*timing*/, bool /*is_retransmission*/) override {
     SendControl(packet);
@@ -57,6 +57,8 @@ class RecordingRouter : public RecordRouter {
   Record last_record;
   // Takes every record, if it is set.
   std::deque<Record>* log = nullptr;
+  // CanSend is false while `log` has this many records.
+  size_t max_log_size = SIZE_MAX;
   size_t round_trip_count = 0;
   // Calls of GetIncarnation and GetRouteStatus.
   mutable size_t query_count = 0;

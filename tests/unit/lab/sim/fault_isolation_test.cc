@@ -1,6 +1,5 @@
 // A failure costs only the traffic that needs the failed part.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "lab/sim/test_fabric.h"
 #include "lab/sim/traffic_driver.h"
@@ -102,16 +101,14 @@ TEST(FaultIsolationTest, BacklogDelaysNoUnaffectedFlowOnNearlyFullLinks) {
   EXPECT_LE(delay_seconds, max_seconds);
 }
 
-// The offer ends 80 periods after the backlog has returned to its class.
-TEST(KnownIssueTest, BacklogThatOutlastsItsLowerClassDelaysNoUnaffectedFlow) {
+// The offer lasts for five times the outage after its end, and the backlog for longer.
+TEST(FaultIsolationTest, LongLastingBacklogDelaysNoUnaffectedFlow) {
   const double max_seconds = ToSeconds(MeasureUnaffectedFlowDelay(0.95, "") + kMaxExtraDelay);
-  // About one seed in six stays within the limit.
-  double delay_seconds = 0;
-  for (uint64_t seed = 1; seed <= 4 && delay_seconds <= max_seconds; ++seed) {
-    delay_seconds = ToSeconds(
-        MeasureUnaffectedFlowDelay(0.95, "0.02,pause,tor-1-0,\n0.1,resume,tor-1-0,", 500ms, seed));
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    const Duration delay =
+        MeasureUnaffectedFlowDelay(0.95, "0.02,pause,tor-1-0,\n0.1,resume,tor-1-0,", 500ms, seed);
+    EXPECT_LE(ToSeconds(delay), max_seconds) << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay_seconds, max_seconds), "delay_seconds");
 }
 
 // Six flows to tor-1 keep both uplinks full. The flow to tor-2 has only one of them, and is one of
