@@ -69,6 +69,9 @@ are for the 23 of 32 seeds that resend over 0.05% at four times the nominal rate
 | The time until an overtaken copy is lost | Not run | +2.7% | -1.7 to +11.5% |
 | **That, and the wait before a request** | 82 | +3.2% | -3.4 to +11.5% |
 
+On three busy real cores, with receive buffers of 60 KB and four times the capacity, three alternating runs resent 3.4 to 7.7% without the rule and 4.9 to 5.3% with it: 3.0 to 3.4% for each 1,000 counted overflows in both.
+Their goodput was 154 to 188 and 156 to 180 MB/s. So the rule added no needless retransmission there, and its gain is below that noise.
+
 A ToR learns only of overflows at its own neighbors. Passing on those of other tiers would need a flag in the reports, and seed 24 gave the same result with timers that were always short.
 
 ## Idle cores at the end of an overload
