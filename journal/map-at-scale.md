@@ -89,6 +89,16 @@ A fabric with unequal links still asks, without waiting, because the answer is i
 | A second flood with a hash of all incarnations | It needs another round, and fails for machines that start at different times |
 | Resend after a refusal that proves an earlier restart | Two instances of a ToR could both deliver |
 
+## A restarted switch
+
+It learns the map from its neighbors, and used to send each of them all that it had subscribed to: up to 86% of a map of 418 switches. Now a switch that has an entry of every configured switch subscribes only once the digests agree, or after 16 P.
+It has done without that link until then, and changes still come within the link's spare budget. The most that one neighbor gets is 275 of 9,351 bytes (**simulated**). After a long partition, entries beyond the first kilobyte can be up to 16 P later.
+
+| Not built | Why |
+|---|---|
+| Skip the entries from a neighbor with the same digest as the receiver's | Handshakes that are a period apart have different digests |
+| The restarted switch defers to neighbors that know its previous entry | When a whole machine restarts, those neighbors lack the map too |
+
 ## Rejected designs of the map
 
 None of these was built.
@@ -128,4 +138,3 @@ The simulator needed 4 GB for the long permutation under `suvi`, and 31 GB under
 ## Limits
 
 Each switch still hears of each other one, so a start has a quadratic term. [outage-filter.md](outage-filter.md) removes that of a plane's loss, and [rack-runs.md](rack-runs.md) reduces that of memory.
-A restarted switch sends each neighbor what that has subscribed to, although it has those entries already; 32 digests once cancelled a part of that.

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/routing/map_network.h"
@@ -159,13 +158,14 @@ TEST(LargeMapTest, EachNeighborSendsARestartedSwitchOnlyAPartOfTheMap) {
   }
 }
 
-TEST(KnownIssueTest, RestartedSwitchSendsEachNeighborUnderHalfOfTheMap) {
+TEST(LargeMapTest, RestartedSwitchSendsEachNeighborUnderHalfOfTheMap) {
   auto [network, map_size] = RestartedRootMap();
+  // The delayed subscriptions have arrived by then.
+  network.RunPeriods(30);
   size_t max_sent_size = 0;
   for (const auto& port : network.switches[RestartedRootMap::kRoot].ports)
     max_sent_size = std::max(max_sent_size, port.sent_size);
-  const size_t max_size = map_size / 2;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_sent_size, max_size), "max_sent_size");
+  EXPECT_LT(max_sent_size, map_size / 2);
 }
 
 TEST(FabricMapTest, ChangesOfGradesStayWithinTheirBudgetAndTheLastOnesArrive) {
