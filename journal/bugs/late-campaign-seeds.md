@@ -11,6 +11,7 @@
 | `slow-checks` 700791, 701497 | A jumbo frame took longer on its host link than the one period that [a pause leaves](../exact-wires.md), so a ToR that runs for single batches needed a third run | The link keeps the time of one full frame | `WireTimingTest.SlowHostLinkMakesUpForExactlyOneFullFrameOfAPause` |
 | 3000512808, 4000393388; `slow-checks` 9601009915; `stale-state` 704330 | Each of 12 to 15 links learned of a size limit by losing the packet | [A retransmission makes a link probe its size](links-lose-one-packet-in-turn.md) | `CampaignSeedTest.RetransmissionPassesLinksWithUnknownSizeLimits` |
 | `slow-checks` 7005545 | [Each report entered a dead end](reports-enter-a-dead-end.md) | It keeps its detour | There |
+| `default` 77004934; `slow-checks` 281 | The packet's header advanced the channel's `base`, and the egress ToR then started its time on the host link at the batch's time. A ToR that runs for single batches needed a third run | It starts at the record's own ready time | `CampaignSeedTest.PacketWithANewBaseLeavesInTheNextRunOfASlowTor` |
 
 The earlier request only shortens the time in which the first open row applies. Of 33,583 lone packets in 6,000 `slow-checks` seeds, 203 take over 80% of their deadline, against 204 before.
 
@@ -20,6 +21,6 @@ The earlier request only shortens the time in which the first open row applies. 
 | `stale-state` 7000408 | Every packet is delivered and confirmed, but a transit switch still holds stale copies. It runs once in 12 P and sends two or three in each run, while the ingress has retransmitted 260. Its stalls do not count towards the copies' timeouts | The fabric becomes idle with three times the deadline, and not with twice. 0.4.0 passes this seed. Why the ingress retransmits so often was not established, and no fix was tried |
 | 2000067025 | Three links of a switch go down together. The only other path has a link that has just drained a delay of 15 P, and keeps its grade for 3 P of probation, so acknowledgments take a cut link as the last resort | The campaign checks 6.4 P after the cut. A check at 8, 9 or 10 P passes, so the promise holds. Lowering the grade during probation would flood each run of a slow switch |
 
-`default` 77004934 and `slow-checks` 281 are late lone packets on slow machines too; they were not traced. `stale-state` 862 was late once, and no longer is.
+In `default` 50982, 95016261, 95018194 and 95026802, the lone packet is a fragment that [waits for an incomplete datagram](../fragments-across-classes.md#the-timeout). `stale-state` 862 and `slow-checks` 50593 were late once, and no longer are.
 
 - **Test:** `KnownIssueTest.ListedCampaignSeedsMeetTheirDeadlines`.

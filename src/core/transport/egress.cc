@@ -93,7 +93,7 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
   RecordChange(active, header.packet_count);
   if (header.base > active.window.cumulative()) {
     if (active.channel->is_sealed) UnsealChannel(active, header.base);
-    active.release_time = context_.now;
+    active.release_time = std::max(active.release_time, context_.pool.ready_time());
     // After a report of it, the flows of the abandoned packets may go on in another class.
     log_.Resolve(key, header.base - 1, header.base - 1);
     DiscardHeld(key, active.window.AdvanceBase(header.base));

@@ -37,6 +37,12 @@ TEST(CampaignSeedTest, JumboFrameLeavesInTheNextRunOfASlowTor) {
   }
 }
 
+// The packet follows some that were given up, within a rack whose ToR runs for single batches.
+TEST(CampaignSeedTest, PacketWithANewBaseLeavesInTheNextRunOfASlowTor) {
+  EXPECT_FALSE(HasViolation(77'004'934));
+  EXPECT_FALSE(HasSlowChecksViolation(281));
+}
+
 // Each of 12 to 15 links has a size limit that it does not know yet.
 TEST(CampaignSeedTest, RetransmissionPassesLinksWithUnknownSizeLimits) {
   EXPECT_FALSE(HasViolation(3'000'512'808));
@@ -47,11 +53,10 @@ TEST(CampaignSeedTest, RetransmissionPassesLinksWithUnknownSizeLimits) {
 
 // A small change of the core can make any one seed pass, so the issue is open until all do.
 TEST(KnownIssueTest, ListedCampaignSeedsMeetTheirDeadlines) {
-  const std::vector<uint64_t> slow_checks_seeds = {281,           10'893,        1'200'099'173,
-                                                   2'020'089'313, 6'300'000'753, 9'501'028'815};
+  const std::vector<uint64_t> slow_checks_seeds = {10'893, 1'200'099'173, 2'020'089'313,
+                                                   6'300'000'753, 9'501'028'815};
   const bool has_violation = std::ranges::any_of(slow_checks_seeds, HasSlowChecksViolation) ||
-                             HasViolation(77'004'934) || HasViolation(2'000'067'025) ||
-                             HasStaleStateViolation(7'000'408);
+                             HasViolation(2'000'067'025) || HasStaleStateViolation(7'000'408);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
 }
 
