@@ -416,6 +416,10 @@ Verdict JudgeBalance(const Evidence& evidence, BalanceStatistics& statistics) {
       "path under {:.0f}% ({} with no exemption applied)",
       statistics.judged_count, statistics.loaded_count, verdict.violations.count,
       100 * kHotUtilization, 100 * kColdUtilization, statistics.violation_count_without_exemptions);
+  if (const uint64_t observed_count = statistics.loaded_count - statistics.unobserved_count;
+      !needs_exemption && observed_count > statistics.judged_count) {
+    verdict.detail += fmt::format("; the rule held in all {} that were observed", observed_count);
+  }
   if (statistics.fallback_window_count > 0) {
     verdict.detail +=
         fmt::format(", and {} times through flows in fallback", statistics.fallback_window_count);
