@@ -65,10 +65,10 @@ This is a model's review. Runs are simulated unless they say real, and the real 
 | Overload can drop packets | The system | Two causes are fixed: [a stall's backlog](bugs/stall-suspends-backpressure.md) and [small packets](bugs/small-packets-sustain-overload.md). [Two starved runs](overload.md#a-backlog-that-sustains-the-overload) then lost nothing. The first case, pinned hosts at 7.5 Mbit/s, was not repeated | Limit removed |
 | Starved cores cause backlog and late `failover` | The system | The same two fixes, and [the last resort](bugs/last-resort-takes-cut-link.md). The most overloaded run [still broke `failover`](bugs/small-packets-sustain-overload.md), by 0.7 periods | `failover` after a probe fallback is a known issue |
 | `balance` fails as an overload ends | The system | `BalanceHoldsInTheWindowInWhichABacklogEnds` | Known issue |
-| `balance` fails after a tenfold slowdown | The system | [The load alternates](bugs/load-alternates-between-slowed-links.md): `test_balance_holds_on_uplinks_that_are_slowed_tenfold` | Known issue |
-| `balance` fails beside delayed or lossy links | The system | [Fixed in part](bugs/slow-hops-were-not-balanced.md): `test_balance_holds_among_unequal_delays` | Known issue among [unequal delays](bugs/unequal-delays-leave-a-link-full.md) |
+| `balance` fails after a tenfold slowdown | The system | [The load alternates](bugs/load-alternates-between-slowed-links.md): `test_balance_holds_on_uplinks_that_are_slowed_tenfold` | Fixed |
+| `balance` fails beside delayed or lossy links | The system | [Fixed in part](bugs/slow-hops-were-not-balanced.md): `test_balance_holds_among_unequal_delays` | Fixed among [unequal delays](bugs/unequal-delays-leave-a-link-full.md) |
 | `balance` fails at a probe fallback | The system | `BalanceHoldsAmongDelaySpikesThatCauseAProbeFallback` | Known issue |
-| 30 P to leave a failed detour | The system | Fixed: `FailedDetourIsLeftInTimeAfterADelaySpike` | Known issue for [three outages at once](bugs/deferred-flood-hides-dead-end.md) |
+| 30 P to leave a failed detour | The system | Fixed: `FailedDetourIsLeftInTimeAfterADelaySpike` | Fixed, also for [three outages at once](bugs/deferred-flood-hides-dead-end.md) |
 | A healed link carries traffic into a dead end | The system | Fixed: `ShortCutAfterADelaySpikeRevivesNoFailedPath` | Limit removed |
 | Beside 90% loss, traffic returns to a dead hop | The system | Fixed: `CutLinkStaysUnusedBesideALinkThatHasJustBecomeVeryLossy` | Limit removed |
 | `order` fails if the only path loses over 95% | The system | At 98%, 2 of 12 seeds end the run while packets are held. No timeout can tell that from a hang, since the gaps have no bound | [Fixed](bugs/run-ends-while-tors-hold-packets.md) |

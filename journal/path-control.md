@@ -69,7 +69,7 @@ The second rule helps the aggregation switches too, which have no round trips of
 ## Classes
 
 Round trips, the reorder window, the request budget and the shares are kept for each class, and created at its first use. Probes carry one load, the total. A class ignores it where lower classes are over a quarter of the traffic on its hops,
-and follows its own queues and round trips; the lower classes then balance the links. A load for each class in the probes would triple their bytes, and was not built.
+and follows its own queues and round trips; the lower classes then balance the links. Beside a slow hop they [cannot](bugs/unequal-delays-leave-a-link-full.md), so every class follows the probes there. A load for each class in the probes would triple their bytes, and was not built.
 
 ## Gray machines
 

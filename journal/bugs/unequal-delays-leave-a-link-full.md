@@ -1,4 +1,4 @@
-# A link among unequal delays can stay over 90% (open)
+# A link among unequal delays stayed over 90%
 
 - **Found by:** the balance sweep, with `--family delays`.
 - **Symptom:** In 2 of 800 seeds, a link averages 90 to 96% under steady load beside a path under 50% (simulated).
@@ -14,6 +14,14 @@
 
 Later, those seeds passed. Of 1,000 from 90000, one failed after its load had ended, and 90723 failed for seconds, with 13 of 24 seeds of the simulator. After a pod's outage, its backlog took over a quarter of an aggregation switch's uplinks in a lower class.
 The other traffic there then ignores the probes, and split evenly between hops at 98 and 81%. The switch advertised 81%, which kept the ToR off its cold plane. Advertising the fast hop's load from a slow weight of 0.5, 0.75 or 0.9 on
-left 10, 7 and 8 of the 24, and was not kept. A fix probably needs a load for each class in the probes.
+left 10, 7 and 8 of the 24, and was not kept.
 
-- **Test:** `UnequalPathsTest.SlowHopIsNotFilledWhileAFastHopHasRoom`. `test_balance_holds_among_unequal_delays` is expected to fail.
+A fix seemed to need a load for each class in the probes. But the higher class ignores the probes only so that the lower ones balance the links, and beside a slow hop their shares are fixed by its weight. Now every class follows the probes while a slow hop is among the next hops.
+
+| Change (simulated) | Failing seeds of the simulator, of 24 |
+|---|---|
+| The fast hop's load is advertised from a slow weight of 0.95 on | 3 |
+| **Every class follows the probes beside a slow hop** | 0 |
+| Both | 0 |
+
+- **Test:** `UnequalPathsTest.SlowHopIsNotFilledWhileAFastHopHasRoom` and `test_balance_holds_among_unequal_delays`.

@@ -4,8 +4,6 @@ import shlex
 import subprocess
 import sys
 
-import pytest
-
 from harness import REPOSITORY, SUVI, TIMEOUT_S
 
 
@@ -50,11 +48,9 @@ def test_simulation_without_a_result_is_a_failure(tmp_path):
     assert process.stdout.endswith("2 of 2 seeds failed\n")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a backlog's lower class hides a full link from the other traffic")
 def test_balance_holds_among_unequal_delays(tmp_path):
     program = tmp_path / "suvi"
-    # This fabric fails with half of the simulator's seeds, and the first one ends the test.
+    # Half of these seeds fail if the traffic beside this fabric's backlog ignores the probes.
     for seed in range(1, 17):
         write_program(program, f'exec {shlex.quote(str(SUVI))} "$@" --seed={seed}')
         process = run_sweep(program, tmp_path, "--family=delays", "--seeds=1", "--first-seed=90723")

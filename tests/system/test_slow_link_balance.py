@@ -2,14 +2,11 @@
 
 from collections.abc import Callable
 
-import pytest
 from flow_runs import HEADER, read_summary, write_file
 from graph_fabric import SWITCHES, write_graph
 from harness import Fabric
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="one uplink averages over 90% beside one under 50%")
 def test_balance_holds_after_a_restart_on_very_slow_links(
         make_fabric: Callable[[], Fabric]) -> None:
     fabric = make_fabric()

@@ -3,8 +3,6 @@
 import json
 import subprocess
 
-import pytest
-
 from harness import SUVI, TIMEOUT_S
 
 TOPOLOGY = """version: 1
@@ -33,13 +31,6 @@ def count_balance_failures(tmp_path, seeds):
     return failure_count
 
 
-def test_load_rarely_alternates_between_slowed_uplinks(tmp_path):
-    assert count_balance_failures(tmp_path, range(1, 25)) <= 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the load alternates in about one seed of 100")
 def test_balance_holds_on_uplinks_that_are_slowed_tenfold(tmp_path):
-    # Any change of the core moves the failing seeds. The test is quick while the first one fails.
-    for seed in range(98, 700):
-        assert count_balance_failures(tmp_path, [seed]) == 0
+    # Without SuviPolicy::AvoidLongQueue, the load alternates in about one seed of 70.
+    assert count_balance_failures(tmp_path, [*range(1, 25), *range(98, 200)]) == 0

@@ -59,7 +59,9 @@ bool CongestionEstimator::IsBesideLowerClasses(PortSet next_hops) const {
 
 Congestion CongestionEstimator::Estimate(RackId rack, PortSet next_hops) {
   Congestion congestion;
-  congestion.uses_probes = !IsBesideLowerClasses(next_hops);
+  // Beside a slow hop, Route::slow_weight fixes the lower classes' shares, so they cannot balance.
+  congestion.uses_probes =
+      !IsBesideLowerClasses(next_hops) || !(next_hops & routes_.GetRoute(rack).slow_hops).empty();
   // A periodic probe's queue is read once in each load interval, but must count only once.
   const SwitchLimits& limits = context_.limits;
   const auto probe_weight =

@@ -30,6 +30,8 @@ class HopSelector {
   void PrefetchState(RackId rack, uint32_t flow_hash) const;
 
   void EndPeriod();
+  // Whether all flows are hashed because the switch has just started.
+  [[nodiscard]] bool is_restarting() const { return is_restarting_; }
 
   // The hop that the flow's next packet would most likely take, and why.
   [[nodiscard]] std::pair<PortIndex, std::string_view> ExplainHop(uint32_t flow_hash, RackId rack,

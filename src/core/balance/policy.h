@@ -33,9 +33,15 @@ class Policy {
   // retransmission.
   virtual PortIndex ChooseHop(RackId rack, uint32_t flow_hash, PortSet candidates,
                               bool follows_idle_gap) = 0;
+  // For each packet whose flowlet's `chosen_port` has a backlog. The flowlet continues on the
+  // result.
+  [[nodiscard]] virtual PortIndex AvoidLongQueue(RackId /*rack*/, PortIndex chosen_port,
+                                                 PortSet /*candidates*/) const {
+    return chosen_port;
+  }
   // Tells the policy of each packet that is sent to one of several next hops.
   virtual void RecordPacket(RackId /*rack*/, PortIndex /*port*/, size_t /*size*/) {}
-  // Prepares for the two calls above.
+  // Prepares for the three calls above.
   virtual void PrefetchState(RackId /*rack*/) const {}
 
   // The fraction of new flowlets for `rack` that `port` gets.

@@ -146,13 +146,8 @@ TEST(LateFailoverTest, DetourIsLeftInTimeAfterThreeOutagesAmongDelaySpikes) {
   EXPECT_EQ(CountLatePacketsAfterOutagesAmongSpikes(3), 0);
 }
 
-// The source route has no planned switch left at d, which takes its records for late ones.
-TEST(KnownIssueTest, DetourIsLeftInTimeAfterThreeOutagesAtItsLastSwitchAmongDelaySpikes) {
-  SteadyFabric fabric(BuildTestGraph(R"(
-switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: d}, {name: x}, {name: y}, {name: z}]
-links: ["a:b", "a:d", "a:z", "d:b", "d:x", "d:y", "x:b", "y:b", "z:b", "x:z", "y:z",
-        "x:y", "a:x", "a:y"])"),
-                      std::vector<SteadyFlow>(16, {0, 1, 0.05}));
+// Starts the detours from a to b, cuts three links of d, and runs until the deadline.
+void CutThreeLinksAmongDelaySpikes(SteadyFabric& fabric) {
   fabric.Inject("cut", "a:b");
   fabric.RunFor(50ms);
   for (const char* delay : {"2ms", "100us"}) {
@@ -162,8 +157,35 @@ links: ["a:b", "a:d", "a:z", "d:b", "d:x", "d:y", "x:b", "y:b", "z:b", "x:z", "y
   for (const char* link : {"d:b", "d:x", "d:y"}) fabric.Inject("set-rate", link, "5Mbit");
   for (const char* link : {"d:b", "d:x", "d:y"}) fabric.Inject("cut", link);
   fabric.RunFor(10 * kProbePeriod);
+}
+
+// The source route has no planned switch left at d.
+TEST(LateFailoverTest, DetourIsLeftInTimeAfterThreeOutagesAtItsLastSwitchAmongDelaySpikes) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: d}, {name: x}, {name: y}, {name: z}]
+links: ["a:b", "a:d", "a:z", "d:b", "d:x", "d:y", "x:b", "y:b", "z:b", "x:z", "y:z",
+        "x:y", "a:x", "a:y"])"),
+                      std::vector<SteadyFlow>(16, {0, 1, 0.05}));
+  CutThreeLinksAmongDelaySpikes(fabric);
   const PortSet hops = fabric.GetSwitch("a").core().routes().GetForwardingHops(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hops.contains(/*port=*/1)), "hops");
+  EXPECT_FALSE(hops.contains(/*port=*/1));
+}
+
+// The detours have three links. The hashes keep packets arriving at d, and only those show that a
+// detour ends there.
+TEST(LateFailoverTest, LongerDetourIsLeftInTimeAfterThreeOutagesAtItsLastSwitchAmongDelaySpikes) {
+  std::vector<SteadyFlow> flows;
+  for (HostIndex index = 0; index < 64; ++index)
+    flows.push_back({0, 1 + index % 8, 0.008 + 0.0001 * index});
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 8}, {name: c}, {name: d}, {name: v}, {name: w},
+           {name: x}, {name: y}, {name: z}]
+links: ["a:b", "a:c", "c:d", "a:w", "w:z", "d:b", "d:x", "d:y", "x:b", "y:b", "z:b", "x:z", "y:z",
+        "x:y", "w:x", "w:y", "a:v", "v:x", "v:z", "c:v", "c:w"])",
+                                     {"policy=ecmp"}),
+                      flows);
+  CutThreeLinksAmongDelaySpikes(fabric);
+  EXPECT_EQ(fabric.CountPackets("a:c", 100 * kProbePeriod), 0);
 }
 
 struct MapLagOptions {
