@@ -6,7 +6,7 @@
 
 ## The choice
 
-`DiffersOnlyInLiveFields` divides the switches in two. Those that differ only in rates, delays, prefixes, neighbors' addresses or classes read their configuration again on a request, in parallel. The others get a handover, [in waves](#waves-of-handovers), to the program that they already run. A rollback applies the old configurations in the same way.
+`DiffersOnlyInLiveFields` divides the switches in two. Those that differ only in rates, delays, prefixes, neighbors' addresses, keys or classes read their configuration again on a request, in parallel. The others get a handover, [in waves](#waves-of-handovers), to the program that they already run. A rollback applies the old configurations in the same way.
 
 A switch can refuse the request, and then gets a handover:
 
@@ -59,7 +59,7 @@ Taking a prefix from an attached host misses 1 s: it may answer its last packets
 
 ## Waves of handovers
 
-A new key or setting needs a new process in each switch, and most of a handover is the watch that follows it. `PlanHandoverWaves` groups independent switches. Their processes still start one after another, which keeps the transaction in one thread, and are then watched together. A new `hold_timeout` on `reference` takes 29.6 s, or 36 ms for each switch (one run, with a watch of 3 P and a round trip); the watches alone would take about 250 s in sequence.
+A new setting needs a new process in each switch, and most of a handover is the watch that follows it. `PlanHandoverWaves` groups independent switches. Their processes still start one after another, which keeps the transaction in one thread, and are then watched together. A new `hold_timeout` on `reference` takes 29.6 s, or 36 ms for each switch (one run, with a watch of 3 P and a round trip); the watches alone would take about 250 s in sequence.
 
 ## Gaps during a key rotation
 
@@ -71,4 +71,22 @@ At 70% load, with two uplinks for each rack and P = 20 ms, a rotation's longest 
 | 3 P, with waves | 12.0, 12.8, 16.4, 19.1; `bench/operate_machines.py`: 8.3, 11.8, 19.3 | 5.7 s |
 | 10 P (chosen) | 12.8, 7.2, 7.6, 11.2, 6.6, 9.4; the benchmark: 12.2, 12.8, 6.7 | 14.5 s |
 
-The target is still missed in about half of the rotations, and nothing is lost. `restart` drains a transit switch before its handover, and `apply` does not; that is the next thing to try. It needs leases that end separately, since `EndDrains` would also end those of removed links.
+Handovers still missed the target in about half of the rotations, and lost nothing. Keys now [change in the process](#keys-in-the-running-process), but a new setting still takes this path. `restart` drains a transit switch before its handover, and `apply` does not; that is the next thing to try. It needs leases that end separately, since `EndDrains` would also end those of removed links.
+
+## Keys in the running process
+
+Each direction of a session has a secret, derived from the sender's first key and the session's nonces. A new key needs another secret, and the receiver must know from which datagram on.
+
+| Option | Outcome |
+|---|---|
+| Keep the session's secrets, and use the new key for the next session | Rejected: a session can last for months, during which the old key still decrypts it |
+| End each session | Not built: every link of a machine is down for a handshake, three times in a rotation |
+| A key phase bit, as in QUIC | Not built: it changes the wire format, and the ends would have to agree on which key a phase names |
+| **The receiver derives a secret for each key that it accepts** | Chosen. The header's session hint already depends on the secret, so it selects one without a new field |
+
+The sequences and replay windows belong to the session, and continue. So even a key that returns, as in a rollback, repeats no nonce and accepts no earlier datagram. One pair of secrets in 64 has equal hints; the receiver then decrypts twice, once, and afterwards tries the working key first. With one key, the data path is unchanged.
+The heartbeat thread takes the keys from a ring of two entries, so neither thread waits.
+
+`bench/operate_machines.py`, three runs on three cores of a busy machine: the rotation's longest gap is 1.4, 1.5 and 1.3 P, and it takes 1.1, 0.8 and 0.9 s instead of 14.5 s.
+
+A machine that drops the old key too early now names `key_file` only once the session has expired, after `hold_timeout`. Ending the session at once would also hit a correct rotation whose last two steps follow within one period.

@@ -69,14 +69,48 @@ def test_machine_is_drained_and_undrained(make_fabric: MakeFabric) -> None:
         assert [row["is_drained"] for row in second.query("status")["switches"]] == expected_states
 
 
+def write_keys(directory: Path) -> list[str]:
+    paths = [directory / name for name in ("old.key", "new.key")]
+    for path in paths:
+        path.touch(0o600)
+        path.write_text(os.urandom(16).hex())
+    return [str(path) for path in paths]
+
+
 def test_key_changes_only_by_a_rotation(make_fabric: MakeFabric) -> None:
     fabric = make_fabric()
-    for name in ("old.key", "new.key"):
-        (fabric.directory / name).touch(0o600)
-        (fabric.directory / name).write_text(os.urandom(16).hex())
+    write_keys(fabric.directory)
     start_graph(fabric, links=LINKS, key_file="old.key")
     for key_file in ("new.key", ["new.key", "old.key"]):
         assert "[OLD, NEW]" in apply_graph(fabric, expected_status=3, key_file=key_file).stderr
     assert "suvi down" in apply_graph(fabric, expected_status=3, key_file="none").stderr
     write_graph(fabric, key_file=["old.key", "new.key"])
     assert "~ key_file" in fabric.run("apply", fabric.topology).stdout
+
+
+def test_key_rotation_replaces_no_process_and_no_session(make_fabric: MakeFabric,
+                                                         tmp_path: Path) -> None:
+    old, new = write_keys(tmp_path)
+    graph = place_switches("tor-1", "agg-1")
+    first, second = machines = start_machines(make_fabric, key_file=old, **graph)
+    sender, receiver = first.connect_host(0), second.connect_host(1)
+    for key_file in ([old, new], [new, old], new):
+        for machine in machines:
+            output = apply_graph(machine, key_file=key_file, **graph).stdout
+            assert output.count(" updated") == 2 and "reconfigured" not in output
+            assert_delivery(sender, receiver)
+    assert not any(link["session_resets"] for machine in machines
+                   for link in machine.query("stats")["links"])
+    second.run("down")
+    start_graph(second, "--machine", second.address, key_file=new, **graph)
+    assert_delivery(sender, second.connect_host(1))
+
+
+def test_machine_that_drops_the_old_key_too_early_names_the_key(make_fabric: MakeFabric,
+                                                                tmp_path: Path) -> None:
+    old, new = write_keys(tmp_path)
+    graph = place_switches("tor-1", "agg-1") | {"settings": {"hold_timeout": "2s"}}
+    first, _ = start_machines(make_fabric, key_file=[old, new], **graph)
+    for key_file in ([new, old], new):
+        apply_graph(first, key_file=key_file, **graph)
+    wait_until(lambda: "key_file differs" in first.run("status").stdout)

@@ -17,6 +17,11 @@ void CopyLiveFields(const SwitchConfig& next, SwitchConfig& running) {
   // Only a ToR has tables by host.
   if (!running.is_tor() && running.addresses.rack_count() == next.addresses.rack_count())
     running.addresses.first_hosts = next.addresses.first_hosts;
+  // Without a key, links have other headers.
+  if (running.key != FabricKey{} && next.key != FabricKey{}) {
+    running.key = next.key;
+    running.second_key = next.second_key;
+  }
   running.classes = next.classes;
   running.rack_machines = next.rack_machines;
   running.moves = next.moves;

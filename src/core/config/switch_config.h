@@ -60,6 +60,8 @@ struct SwitchMove {
 
 // All zero without a key file.
 using FabricKey = std::array<uint8_t, 32>;
+// SwitchConfig::key and second_key.
+using FabricKeys = std::array<FabricKey, 2>;
 
 struct SwitchConfig {
   [[nodiscard]] bool is_tor() const { return id < addresses.rack_count(); }

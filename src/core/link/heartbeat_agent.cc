@@ -50,18 +50,31 @@ HeartbeatAgent::HeartbeatAgent(const SwitchConfig& config, HeartbeatState& state
       ports_(ports),
       origin_(MixBits(seed)),
       start_time_(now),
-      period_(config.probe_period()) {
-  peers_.reserve(config.ports.size());
-  for (const PortConfig& port : config.ports) {
-    const FabricKey& second_key = config.second_key != FabricKey{} ? config.second_key : config.key;
-    peers_.push_back({DeriveKey(config.key, config.label, port.neighbor_label),
-                      {DeriveKey(config.key, port.neighbor_label, config.label),
-                       DeriveKey(second_key, port.neighbor_label, config.label)}});
-  }
+      period_(config.probe_period()),
+      peers_(config.ports.size()) {
+  UpdateKeys();
   state.wake_time.Set(now + state.GetStreamDelay());
 }
 
+void HeartbeatAgent::UpdateKeys() {
+  const uint64_t count = state_.keys.count();
+  if (count == key_change_count_) return;
+  // If it has just been replaced, the next run reads its successor.
+  const std::optional<FabricKeys> keys = state_.keys.Find(count - 1);
+  if (!keys) return;
+  key_change_count_ = count;
+  const auto& [key, second_key] = *keys;
+  for (size_t port = 0; port < peers_.size(); ++port) {
+    const SwitchLabel neighbor = config_.ports[port].neighbor_label;
+    peers_[port].outgoing_key = DeriveKey(key, config_.label, neighbor);
+    peers_[port].incoming_keys = {
+        DeriveKey(key, neighbor, config_.label),
+        DeriveKey(second_key != FabricKey{} ? second_key : key, neighbor, config_.label)};
+  }
+}
+
 void HeartbeatAgent::BeginRun(TimePoint now) {
+  UpdateKeys();
   const TimePoint previous_run_time = std::exchange(now_, now);
   period_ = state_.probe_period.Get();
   is_alive_.reset();

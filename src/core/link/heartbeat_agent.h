@@ -70,6 +70,8 @@ class HeartbeatAgent {
   // What is nearly due shares this run.
   [[nodiscard]] bool IsDue(TimePoint time) const { return time <= now_ + period_ / 4; }
   [[nodiscard]] Duration GetDeadInterval() const { return kDeadIntervalPeriods * period_; }
+  // Derives the links' keys, if HeartbeatState::keys has a new entry.
+  void UpdateKeys();
   void RecordHeartbeat(PortIndex port, const Heartbeat& heartbeat, TimePoint arrival_time);
   // Sends what is due on the link, and returns when it needs the next run.
   TimePoint ServeLink(PortIndex port, bool is_round_due);
@@ -95,6 +97,8 @@ class HeartbeatAgent {
   // In this run.
   std::optional<bool> is_alive_;
   bool has_update_ = false;
+  // HeartbeatState::keys.count() of the keys in `peers_`.
+  uint64_t key_change_count_ = 0;
   // By port.
   std::vector<Peer> peers_;
 };

@@ -50,6 +50,7 @@ struct LinkHeartbeatState {
 struct HeartbeatState {
   explicit HeartbeatState(const SwitchConfig& config)
       : hold_timeout(config.settings.hold_timeout), links(config.ports.size()) {
+    keys.Append({config.key, config.second_key});
     probe_period.Set(config.probe_period());
     late_time.Set(kNever);
     wake_time.Set(kNever);
@@ -65,6 +66,8 @@ struct HeartbeatState {
   // The batches write these.
 
   SharedValue<Duration> probe_period;
+  // The newest entry is in force.
+  SharedRing<FabricKeys, 2> keys;
   // The batches are late unless one has started the next probe period and has finished by then.
   SharedValue<TimePoint> late_time;
   // When an agent without a deadline of its own must run. In a healthy fabric it never comes.

@@ -38,13 +38,22 @@ void LinkConnection::UpdateSessionState() {
   reported_lost_count_ = 0;
   outgoing_lost_count_ = 0;
   if (session_id_ == 0) return;
-  outgoing_protector_.StartSession(
-      session_.DeriveSecret(context_.config.key, /*is_outgoing=*/true));
-  incoming_protector_.StartSession(
-      session_.DeriveSecret(terms_.neighbor_key(), /*is_outgoing=*/false));
+  UpdateKeys();
   size_discovery_.HandleSessionStart();
   ClearMismatch();
   ReportUnderlayMtu();
+}
+
+void LinkConnection::UpdateKeys() {
+  const SwitchConfig& config = context_.config;
+  outgoing_protector_.StartSession(session_.DeriveSecret(config.key, /*is_outgoing=*/true));
+  incoming_protector_.StartSession(session_.DeriveSecret(config.key, /*is_outgoing=*/false));
+  other_incoming_protector_.reset();
+  if (config.second_key == FabricKey{}) return;
+  other_incoming_protector_ =
+      std::make_unique<DatagramProtector>(incoming_protector_.protection(), port_);
+  other_incoming_protector_->StartSession(
+      session_.DeriveSecret(config.second_key, /*is_outgoing=*/false));
 }
 
 bool LinkConnection::OpenDatagram(Bytes datagram) {
@@ -52,8 +61,10 @@ bool LinkConnection::OpenDatagram(Bytes datagram) {
   const auto parsed = ParseDatagram(datagram);
   if (const auto* hello = std::get_if<Hello>(&parsed)) return HandleHello(*hello);
   const auto* header = std::get_if<RecordsHeader>(&parsed);
-  const std::optional<IgnoreReason> reason =
+  std::optional<IgnoreReason> reason =
       header != nullptr ? OpenSessionDatagram(*header, datagram) : std::get<IgnoreReason>(parsed);
+  if (reason && header != nullptr && other_incoming_protector_)
+    reason = OpenWithOtherKey(*header, datagram, *reason);
   if (reason) context_.counters.ignored_datagrams[*reason].Add();
   is_from_compatible_neighbor_ =
       !reason || (reason == IgnoreReason::kSession && !is_mismatch_current_);
@@ -139,6 +150,15 @@ std::optional<IgnoreReason> LinkConnection::OpenSessionDatagram(RecordsHeader he
     HandleSizeMessage(*payload);
   }
   return std::nullopt;
+}
+
+std::optional<IgnoreReason> LinkConnection::OpenWithOtherKey(RecordsHeader header, Bytes datagram,
+                                                             IgnoreReason reason) {
+  std::swap(incoming_protector_, *other_incoming_protector_);
+  const std::optional<IgnoreReason> other_reason = OpenSessionDatagram(header, datagram);
+  if (other_reason) std::swap(incoming_protector_, *other_incoming_protector_);
+  // Under the wrong key, a datagram looks like one of another session.
+  return other_reason == IgnoreReason::kSession ? reason : other_reason;
 }
 
 void LinkConnection::ReadRecords(RecordListener& listener) {

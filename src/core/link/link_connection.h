@@ -30,6 +30,9 @@ class LinkConnection {
   // session by the next in one call.
   [[nodiscard]] uint32_t session_id() const { return session_id_; }
   void EndSession();
+  // Derives the session's secrets from the configuration's keys. The sequences and replay windows
+  // continue, so no key, even one that returns, repeats a nonce or accepts a datagram twice.
+  void UpdateKeys();
   void RequestHello() { session_.RequestHello(); }
   [[nodiscard]] uint32_t DeriveSessionTag() const { return session_.DeriveTag(); }
   // The neighbor's last hello had other terms, or the path takes no datagram of the minimum size.
@@ -93,6 +96,10 @@ class LinkConnection {
   void ClearMismatch();
   // Returns why the datagram is ignored, if it is.
   std::optional<IgnoreReason> OpenSessionDatagram(RecordsHeader header, Bytes datagram);
+  // After OpenSessionDatagram has returned `reason`. The key that opens it is tried first from then
+  // on.
+  std::optional<IgnoreReason> OpenWithOtherKey(RecordsHeader header, Bytes datagram,
+                                               IgnoreReason reason);
   void HandleSizeMessage(Bytes payload);
   void ReportUnderlayMtu();
   [[nodiscard]] std::vector<uint8_t> BuildHello(const HelloNonces& nonces) const;
@@ -135,6 +142,8 @@ class LinkConnection {
   uint64_t reported_lost_count_ = 0;
   // Outgoing losses that the neighbor has reported.
   uint16_t outgoing_lost_count_ = 0;
+  // For the other key, if the configuration has two.
+  std::unique_ptr<DatagramProtector> other_incoming_protector_;
 };
 
 }  // namespace suvi

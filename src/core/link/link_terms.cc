@@ -103,8 +103,8 @@ std::optional<LinkTerms::Refusal> LinkTerms::CheckHello(const Hello& hello) {
                           fmt::to_string(hello.version));
   }
   Bytes values = hello.terms;
-  uses_second_key_ = config_.second_key != FabricKey{} && HasValidMac(hello, config_.second_key);
-  if (!uses_second_key_ && !HasValidMac(hello, config_.key)) {
+  if (!HasValidMac(hello, config_.key) &&
+      (config_.second_key == FabricKey{} || !HasValidMac(hello, config_.second_key))) {
     const bool has_key = config_.key != FabricKey{};
     const std::string_view other_key = has_key ? "another key file" : "a key file";
     return create_refusal(IgnoreReason::kAuthentication, "key_file",

@@ -37,10 +37,6 @@ class LinkTerms {
                                                 Placement receiver = {}) const;
   // Returns the first disagreement, or nothing if `hello` is authentic and acceptable.
   [[nodiscard]] std::optional<Refusal> CheckHello(const Hello& hello);
-  // That of the last hello. A process sends under one key for all its life.
-  [[nodiscard]] const FabricKey& neighbor_key() const {
-    return uses_second_key_ ? config_.second_key : config_.key;
-  }
 
  private:
   [[nodiscard]] uint32_t GetGeneration() const {
@@ -51,7 +47,6 @@ class LinkTerms {
   PortIndex port_;
   const SharedRevision* revision_;
   size_t refused_rack_count_ = 0;
-  bool uses_second_key_ = false;
 };
 
 // `datagram` has come from `source`, at which `config` has no neighbor. If it is the hello of a

@@ -153,6 +153,10 @@ void SimulatedFabric::Reconfigure(const SwitchConfig& config) {
   ScheduleSwitch(config.id);
 }
 
+void SimulatedFabric::UpdateConfig(const SwitchConfig& config) {
+  switches_[config.id].UpdateConfig(config);
+}
+
 void SimulatedFabric::HandOver(SwitchId id, bool is_committed) {
   EndQueuedBatch(id);
   switches_[id].HandOver(now_, is_committed);

@@ -73,6 +73,8 @@ class SimulatedFabric : private VirtualCores::Client {
   void ApplyFault(const Fault& fault);
   // See SimulatedSwitch::Reconfigure. The SwitchIds in `config` are those of topology().
   void Reconfigure(const SwitchConfig& config);
+  // See SimulatedSwitch::UpdateConfig.
+  void UpdateConfig(const SwitchConfig& config);
   // See SimulatedSwitch::HandOver.
   void HandOver(SwitchId id, bool is_committed = true);
 

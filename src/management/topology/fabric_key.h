@@ -4,9 +4,6 @@
 
 namespace suvi {
 
-// SwitchConfig::key and second_key.
-using FabricKeys = std::array<FabricKey, 2>;
-
 // Hashes the content of each key file, and nothing else of the topology. A key without a file is
 // zero. Throws InputError if a file is missing, too short, or accessible to other users.
 FabricKeys ComputeFabricKeys(const Topology& topology);

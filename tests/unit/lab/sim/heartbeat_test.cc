@@ -76,6 +76,33 @@ TEST_P(LateBatchTest, ChangesNoMapAndNoProbePeriod) {
   EXPECT_LT(longest_period, 2 * kProbePeriod);
 }
 
+TEST_P(LateBatchTest, KeepsLinksUpDuringAKeyRotation) {
+  TestFabric fabric(fabric_.topology(), {.has_fabric_key = true});
+  DelayBatchesAfterConvergence(fabric);
+  ScriptedHosts hosts(fabric);
+  for (const FabricKeys& keys : {FabricKeys{{{1}, {2}}}, {{{2}, {1}}}, {{{2}, {}}}}) {
+    for (const SimulatedSwitch& process : fabric.switches()) {
+      SwitchConfig config = process.config();
+      config.key = keys[0];
+      config.second_key = keys[1];
+      fabric.UpdateConfig(config);
+      hosts.Send(0, 4, 1);
+      fabric.RunFor(kProbePeriod);
+    }
+    fabric.RunFor(4 * gap_);
+  }
+  fabric.RunFor(40 * gap_);
+  EXPECT_EQ(CountLinkFailures(fabric), 0);
+  // A new process has only the new key.
+  fabric.Inject("restart", "agg-0-0");
+  fabric.RunFor(40 * gap_);
+  EXPECT_EQ(hosts.CountMissingPackets(), 0);
+  for (const SimulatedSwitch& process : fabric.switches()) {
+    const SwitchCounters& counters = process.shared_state().counters();
+    EXPECT_EQ(counters.ignored_datagrams[IgnoreReason::kAuthentication].Get(), 0);
+  }
+}
+
 // No batch of tor-0-0 that begins 10 periods after the fault or later has the link as a next hop.
 TEST_P(LateBatchTest, HidesNoFailure) {
   const std::vector<std::array<std::string_view, 3>> faults = {
