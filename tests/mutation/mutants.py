@@ -335,7 +335,8 @@ MUTANTS: dict[str, list[Edit]] = {
     ],
     "undo_entry_precedes_its_change": [
         Edit(TRANSACTION, "  SaveBytes(address);\n", ""),
-        Edit(TRANSACTION, "  digest_ += ", "  SaveBytes(address);\n  digest_ += "),
+        Edit(TRANSACTION, "&words, sizeof words);\n}\n\nvoid Transaction::CommitChanges",
+             "&words, sizeof words);\n  SaveBytes(address);\n}\nvoid Transaction::CommitChanges"),
     ],
     "counters_follow_their_commit": [
         Edit(CUSTODY, "  counters.RedoLastCommit();\n", ""),

@@ -275,6 +275,24 @@ TEST_F(CustodyTest, MoreRacksWithoutSpaceAreRefusedAndLeaveTheStateUsable) {
   EXPECT_NO_THROW(start_with_more_racks());
 }
 
+// A rollback of `suvi apply` brings the rack back, and it can then resend its packets.
+TEST_F(CustodyTest, WindowOfARemovedRackIsKeptUntilItReturns) {
+  SwitchConfig larger_config = MakeTestConfig();
+  for (HostIndex host = 5; host < 300; ++host) larger_config.addresses.first_hosts.push_back(host);
+  // Beyond the first chunk of a ClassTable.
+  const EgressChannelKey key{.source_rack = 200};
+  {
+    const SwitchContext context(larger_config, *counters_, 1, &memory_);
+    DeliveryLog log(*context.custody, *counters_);
+    log.SetOwner(key, sender_, /*base=*/5);
+    context.custody->transaction().Commit();
+  }
+  Start();
+  ASSERT_EQ(tor_->egress.log().ListRecords().size(), 1);
+  const SwitchContext context(larger_config, *counters_, 2, &memory_);
+  EXPECT_EQ(DeliveryLog(*context.custody, *counters_).SetOwner(key, sender_, /*base=*/1), 5);
+}
+
 TEST_F(CustodyTest, EmptyChunksBelowAPacketAreReturnedAndReused) {
   const size_t packet_count = size_t{10} * kSlotsPerChunk[GetSizeClass(1500)];
   Start();
