@@ -36,6 +36,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [system-assumptions.md](system-assumptions.md) | What the code assumes of Linux, QEMU and systemd |
 | [switch-cost.md](switch-cost.md) | What limits one switch on one core |
 | [instruction-count.md](instruction-count.md) | A check in CI that the packet path has not grown |
+| [check-time.md](check-time.md) | Parallel mutants, the three that survived, and a shorter CI |
 | [cache-misses.md](cache-misses.md) | Memory layout and prefetching for a packed machine |
 | [process-layout.md](process-layout.md) | Huge pages, static linking and the cost of a wake-up |
 | [core-cost.md](core-cost.md) | Prefetches, commits and pages of a packed ToR, each measured alone |
