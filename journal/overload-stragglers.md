@@ -87,3 +87,24 @@ That the windows and timers which followed the probe period made the tail. It st
 
 A ToR with a TAP port has no limit on that port, so it keeps its rack windows, and their stragglers. Dropping the windows there too was simulated with ports that count as TAP ports, on four pods at eight times one core's capacity:
 15% were resent instead of 8%, and the step took 11.4 s instead of 8.9.
+
+The ports' limits avoid stragglers mainly because they allow twice the rack windows' target, so that they bind later. The same for the windows was simulated on slices of `reference` on one core, with ports that count as TAP ports.
+Cells are the last flow in s. Ranges are over two to five seeds; the median flow is in the heading.
+
+| Sockets of 1 P, or of a stock kernel if larger | Permutation, 4 pods, 5 Mbit/s; 4.6 | 10 Mbit/s; 4.3 | 20 Mbit/s; 8.3 | 2 pods, 15 Mbit/s; 2.6 | All-to-all there; 1.4 |
+|---|---|---|---|---|---|
+| Stream ports | 4.85 | 4.57 | 9.54 | 2.9 to 3.5 | 1.5 to 1.6 |
+| **TAP ports, unchanged** | 6.16 | 5.26 | 9.07 | 3.1 to 3.7 | 1.6 |
+| No rack size | 4.70 | | 11.13, with 42% resent | | |
+| An additive term of the flight's square root, or of 30% | 5.9; 6.0 | | 9.0; 9.4 | | |
+| Twice the target | 4.70 | 4.89 | 9.02 | 3.2 to 4.4 | 2.0 to 2.3 |
+| ... unless a socket has just overflowed | 4.70 | 4.89 | 9.49 | 3.2 to 4.0 | 2.0 to 2.3 |
+| ... and only after 16 batches | 5.8 to 5.9 | 5.1 | | 3.2 | 1.6 |
+| One limit for the ToR, the sum of its ports' | 4.7 | 4.6 to 5.0 | 9.4 | 3.6 to 3.7 | 1.6 to 2.3 |
+| 70% of that | 5.3 to 5.4 | 4.8 to 4.9 | 9.1 to 9.4 | 3.3 to 3.5 | 1.5 to 1.6 |
+| *Sockets of 5 P:* unchanged | 6.15 | 5.13 | 8.95 | 3.14 | 1.59 |
+| *Sockets of 5 P:* twice the target | 4.70 | 4.91 | 8.84 | 3.02 | 1.52 |
+
+Stragglers arise in the first round trips, and so do overflows. No report of one can come in time, so a variant that avoids the first causes the second wherever sockets are small. Loss timers that are always short did not repair that.
+Twice the target also doubles the standing queue at a late switch, which every class waits in, and the resent share of 16 `overload` seeds rose from 5.4 to 7.7%. Others' delay outranks speed, so it was removed again;
+it is in the commit "Give rack windows the ports' longer target in a general overload".

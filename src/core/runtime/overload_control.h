@@ -25,13 +25,11 @@ class OverloadControl {
     remaining_batch_count_ = is_overloaded() || marked_fraction_ > kMaxMarkedFraction
                                  ? kHoldDownBatchCount
                                  : std::max(remaining_batch_count_ - 1, 0);
-    batches_since_overflow_ = std::min(batches_since_overflow_ + 1, kSmallSocketBatchCount);
+    overflow_batch_count_ = std::max(overflow_batch_count_ - 1, 0);
   }
 
   // A neighbor reports that its socket has dropped datagrams of this switch.
-  void RecordSocketOverflow() {
-    if (is_fabric_overloaded()) batches_since_overflow_ = 0;
-  }
+  void RecordSocketOverflow() { overflow_batch_count_ = kHoldDownBatchCount; }
 
   // A datagram arrived `wait` before the batch began.
   void RecordDatagramWait(Duration wait) {
@@ -49,11 +47,7 @@ class OverloadControl {
   [[nodiscard]] bool is_fabric_overloaded() const { return remaining_batch_count_ > 0; }
   // Whether that shortage has recently lost copies, and not only delayed them.
   [[nodiscard]] bool is_losing_copies() const {
-    return is_fabric_overloaded() && batches_since_overflow_ < kHoldDownBatchCount;
-  }
-  // Whether an earlier shortage has shown that the neighbors' sockets cannot hold a larger flight.
-  [[nodiscard]] bool has_small_sockets() const {
-    return batches_since_overflow_ < kSmallSocketBatchCount;
+    return is_fabric_overloaded() && overflow_batch_count_ > 0;
   }
 
  private:
@@ -66,8 +60,6 @@ class OverloadControl {
   static constexpr double kMaxMarkedFraction = 0.25;
   // Backpressure ends the lateness, and must outlast that by a few round trips.
   static constexpr int kHoldDownBatchCount = 32;
-  // Outlasts the gap between two steps of a job.
-  static constexpr int kSmallSocketBatchCount = 1 << 16;
 
   [[nodiscard]] double ToPeriods(Duration duration) const {
     return ToSeconds(duration) / ToSeconds(limits_.probe_period);
@@ -80,7 +72,7 @@ class OverloadControl {
   double batch_lateness_periods_ = 0;
   double marked_fraction_ = 0;
   int remaining_batch_count_ = 0;
-  int batches_since_overflow_ = kSmallSocketBatchCount;
+  int overflow_batch_count_ = 0;
 };
 
 }  // namespace suvi

@@ -45,9 +45,6 @@ class AdmissionLedger {
     bool is_long;
   };
 
-  // In units of RackWindow's target. Packets spend one in the fabric, and the rest keeps it busy.
-  static constexpr int kServiceRoundTrips = 2;
-
   explicit AdmissionLedger(SwitchContext& context)
       : context_(context),
         limits_(context.limits),
@@ -273,6 +270,8 @@ class AdmissionLedger {
   // A backlog shrinks by at least 3% of what is delivered, which a load of 95% leaves spare.
   static constexpr size_t kDecayDivisor = 32;
   static constexpr size_t kCongestedDecayDivisor = 4;
+  // In units of RackWindow's target. Packets spend one in the fabric, and the rest keeps it busy.
+  static constexpr int kServiceRoundTrips = 2;
   // A port may have this many packets more than it has delivered, so ports converge to equal rates.
   static constexpr size_t kExtraPacketCount = 24;
   // Of the ingress buffer, for switches that are late whatever they are sent.

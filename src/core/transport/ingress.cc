@@ -313,10 +313,6 @@ void Ingress::Poll() {
   CommitConfirmations();
   ledger_.DecayServiceCounts();
   common_window_.are_ports_limited = ledger_.AreAllPortsLimitedByService();
-  const OverloadControl& overload = context_.overload;
-  common_window_.target_factor = overload.is_fabric_overloaded() && !overload.has_small_sockets()
-                                     ? AdmissionLedger::kServiceRoundTrips
-                                     : 1;
   EnqueueAcceptedPackets();
   accepted_flows_.reset();
   idle_keys_.clear();

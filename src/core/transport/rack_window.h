@@ -19,7 +19,6 @@ namespace suvi {
 //
 // The size does not apply while the ports' own limits bound the flight. In a general overload a
 // round trip mostly waits for others' packets, so a slightly later path would lose its whole share.
-// A ToR with other ports gets the ports' longer target instead, if the sockets can hold that flight.
 //
 // Reports can be too late to stop a sudden overload. So the flight also stops growing while no
 // report has arrived for the target time.
@@ -37,8 +36,6 @@ class RackWindow {
     size_t flight_count = 0;
     // AdmissionLedger limits every host port to the fabric's service.
     bool are_ports_limited = false;
-    // Of the target, for the size.
-    int target_factor = 1;
   };
 
   explicit RackWindow(Common& common) : common_(common) {}
@@ -65,7 +62,6 @@ class RackWindow {
   void RecordReport(uint32_t arrival_count, bool is_marked, Duration round_trip, Duration target,
                     TimePoint now) {
     wait_start_ = now;
-    target *= common_.target_factor;
     is_late_ = is_marked && round_trip > target && arrival_count > 0;
     const double used_size = flight_count_ + arrival_count;
     if (now >= expiry_time_) {

@@ -76,7 +76,7 @@ TEST(LateRackTest, FlightFollowsTheServiceAtFourTimesItsRate) {
     tors.RunPeriods(100, 4 * kServiceRate, kServiceRate);
     const uint64_t old_count = tors.GetConfirmedCount();
     tors.RunPeriods(100, 4 * kServiceRate, kServiceRate);
-    EXPECT_NEAR(tors.fifo.size(), 2 * tors.GetTargetFlight(), tors.GetTargetFlight() / 4);
+    EXPECT_NEAR(tors.fifo.size(), tors.GetTargetFlight(), tors.GetTargetFlight() / 4);
     EXPECT_GT(tors.GetConfirmedCount() - old_count, 0.95 * 100 * kStepsPerPeriod * kServiceRate);
     EXPECT_EQ(tors.ingress.counters->retransmitted.Get(), 0);
   }
