@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/counter.h"
@@ -7,6 +8,11 @@
 #include "base/units.h"
 
 namespace suvi {
+
+// The CPU time without progress after which a switch hangs.
+inline Duration GetMaxStepCpuTime(Duration probe_period) {
+  return std::max<Duration>(probe_period / 4, std::chrono::milliseconds(2));
+}
 
 // Lets another thread tell whether the *watched* thread, which constructs the object, hangs or only
 // waits for a core. Without progress, the first sleeps or uses CPU time, and the second does

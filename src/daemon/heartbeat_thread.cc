@@ -23,10 +23,6 @@ constexpr Duration kFirstCreationDelay = std::chrono::seconds(2);
 constexpr int kBatchCpuTimeDivisor = 2;
 constexpr int kElapsedTimeDivisor = 400;
 constexpr Duration kMaxCpuCredit = std::chrono::milliseconds(10);
-// The CPU time without progress after which a switch hangs: this part of the probe period, and at
-// least kMinHangCpuTime.
-constexpr int kHangCpuTimeDivisor = 4;
-constexpr Duration kMinHangCpuTime = std::chrono::milliseconds(2);
 
 // The first version of the kernel's struct sched_attr, which glibc declares only since 2.41.
 struct SchedulerAttributes {
@@ -201,8 +197,7 @@ Duration HeartbeatThread::UpdateCpuCredit(TimePoint now) {
 
 bool HeartbeatThread::IsSwitchHung() {
   const Duration period = state().probe_period.Get();
-  return hang_detector_.IsHung(GetMonotonicTime(), period / 2,
-                               std::max(period / kHangCpuTimeDivisor, kMinHangCpuTime));
+  return hang_detector_.IsHung(GetMonotonicTime(), period / 2, GetMaxStepCpuTime(period));
 }
 
 }  // namespace suvi

@@ -1,5 +1,6 @@
 #include "daemon/hang_detector.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -49,6 +50,29 @@ TEST(HangDetectorTest, BusyThreadHangsOnceItHasUsedItsCpuTime) {
 // It gets no more CPU time than the limit, as if it waited for a core.
 TEST(HangDetectorTest, RunnableThreadDoesNotHang) {
   EXPECT_FALSE(IsFoundHung([] {}, 1000s, 20ms));
+}
+
+// Its neighbors leave it within 10 periods if its heartbeats end within 5. The thread spins for the
+// CPU time that it gets in those, and the elapsed time is an argument.
+bool IsBusyLoopFoundInTime(int switches_per_core) {
+  constexpr Duration kPeriod = 1s;
+  HangDetector detector;
+  detector.SampleCpuTime();
+  const TimePoint progress_time = GetMonotonicTime();
+  detector.RecordProgress(progress_time);
+  const Duration end_cpu_time = detector.GetCpuTime() + 5 * kPeriod / switches_per_core;
+  while (detector.GetCpuTime() < end_cpu_time) {
+  }
+  return detector.IsHung(progress_time + 5 * kPeriod, kPeriod / 2, GetMaxStepCpuTime(kPeriod));
+}
+
+TEST(HangDetectorTest, BusyLoopIsFoundInTimeAmongTwelveSwitchesOnACore) {
+  EXPECT_TRUE(IsBusyLoopFoundInTime(12));
+}
+
+TEST(KnownIssueTest, BusyLoopIsFoundInTimeOnAnOverloadedCore) {
+  const bool is_found = IsBusyLoopFoundInTime(52);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_found), "is_found");
 }
 
 TEST(HangDetectorTest, ThreadThatSleepsUntilItsDeadlineDoesNotHang) {
