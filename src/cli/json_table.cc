@@ -62,7 +62,8 @@ std::string FormatField(std::string_view key, const OrderedJson& value) {
     if (value.is_array()) {
       parts.push_back(FormatField(key, item.value()));
     } else if (item.value() != 0) {
-      parts.push_back(RemoveUnitSuffix(item.key()) + '=' + FormatField(item.key(), item.value()));
+      const std::string_view unit_key = FindUnit(key) != nullptr ? key : item.key();
+      parts.push_back(RemoveUnitSuffix(item.key()) + '=' + FormatField(unit_key, item.value()));
     }
   }
   return parts.empty() ? "-" : fmt::to_string(fmt::join(parts, " "));

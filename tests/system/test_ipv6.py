@@ -197,7 +197,8 @@ def test_apply_adds_ipv6_and_moves_a_prefix(make_fabric):
     for text in (base_text.replace(NETWORK6, "fd00:6::/48"),
                  base_text.replace(f"network6: {NETWORK6}", "")):
         fabric.topology.write_text(text)
-        assert "fd00:5::/64" in fabric.run("apply", fabric.topology, expected_status=3).stderr
+        assert f"changing network6 from {NETWORK6} to " in fabric.run(
+            "apply", fabric.topology, expected_status=3).stderr
 
 
 def test_server_sends_by_source_address_and_by_rail(start_fabric):

@@ -57,6 +57,13 @@ std::string FindTapDevice(const Topology& topology, HostIndex host) {
 }
 
 void RequireSameHosts(const Topology& running, const Topology& file) {
+  const IpPrefix& network6 = running.addresses.network6;
+  const bool keeps_ipv6 = file.addresses.has_ipv6();
+  if (running.addresses.has_ipv6() &&
+      (!keeps_ipv6 || file.addresses.network6.address != network6.address)) {
+    RefuseFixedValue("network6", FormatIpPrefix(network6),
+                     keeps_ipv6 ? FormatIpPrefix(file.addresses.network6) : "none");
+  }
   const size_t host_count = std::min(running.addresses.host_count(), file.addresses.host_count());
   for (HostIndex host = 0; host < host_count; ++host) {
     const auto describe = [&](const Topology& topology) {
