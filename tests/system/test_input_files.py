@@ -88,9 +88,10 @@ def test_total_row_of_a_spreadsheet_is_not_a_flow():
     assert error.startswith("/dev/stdin:4: ") and "sum of the rows above" in error
 
 
-def assert_refusal_within_256_mb(topology: str) -> None:
+def assert_refusal_within_256_mb(topology: str,
+                                 message: str = "expected clos, or switches and links") -> None:
     result = validate_text(topology, expected_status=None, prefix=("prlimit", f"--as={256 << 20}"))
-    assert result.returncode == 2 and "expected clos, or switches and links" in result.stderr
+    assert result.returncode == 2 and message in result.stderr
 
 
 @pytest.mark.skipif(IS_SANITIZED,
@@ -101,11 +102,23 @@ def test_invalid_topology_of_8_mb_is_refused_within_256_mb() -> None:
 
 @pytest.mark.skipif(IS_SANITIZED,
                     reason="AddressSanitizer needs an unlimited address space")
-def test_invalid_topology_of_8_mb_in_braces_is_refused_within_256_mb() -> None:
-    assert_refusal_within_256_mb("{links: [" + 4_000_000 * "a," + "]}")
+@pytest.mark.parametrize("prefix", ["", "# Comment\n---\n\n  "])
+def test_invalid_topology_of_8_mb_in_braces_is_refused_within_256_mb(prefix: str) -> None:
+    assert_refusal_within_256_mb(prefix + "{links: [" + 4_000_000 * "a," + "]}")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="yaml-cpp queues all tokens of a collection that could be a key")
-def test_invalid_topology_of_8_mb_in_a_nested_list_is_refused_within_256_mb() -> None:
-    assert_refusal_within_256_mb("{links: [[" + 4_000_000 * "a," + "]]}")
+@pytest.mark.skipif(IS_SANITIZED,
+                    reason="AddressSanitizer needs an unlimited address space")
+@pytest.mark.parametrize("prefix, item, suffix", [
+    ("{links: [[", "a,", "]]}"), ("links:\n- {", "a:\n", "}"), ("links:\n  [", "a,", ""),
+    ("links: []\n---\n[", "a,", "]")])
+def test_invalid_topology_of_8_mb_in_a_nested_list_is_refused_within_256_mb(
+        prefix: str, item: str, suffix: str) -> None:
+    assert_refusal_within_256_mb(prefix + 8_000_000 // len(item) * item + suffix, "is too large")
+
+
+def test_list_of_65536_links_may_begin_a_line() -> None:
+    links = [f'{{link: "agg-{pod}-{plane}:spine-{plane}-{index}", rate: 5Mbit}}'
+             for pod in range(64) for plane in range(32) for index in range(32)]
+    validate_text("clos: {pods: 64, tors_per_pod: 2, aggs_per_pod: 32, spines_per_plane: 32, "
+                  "hosts_per_rack: 1, link_rate: 10Mbit}\nlinks:\n  [" + ",\n  ".join(links) + "]")

@@ -22,6 +22,7 @@ class YamlDocument : public YAML::EventHandler {
   // The root of an empty document is null.
   [[nodiscard]] NodeIndex root() const { return pending_.back(); }
   [[nodiscard]] size_t start_line() const { return start_line_; }
+  [[nodiscard]] size_t node_count() const { return nodes_.size(); }
   [[nodiscard]] bool HasScalar() const;
 
   [[nodiscard]] Kind GetKind(NodeIndex index) const { return nodes_[index].kind; }

@@ -4,11 +4,12 @@
 #include <yaml-cpp/parser.h>
 
 #include <algorithm>
+#include <istream>
 #include <set>
-#include <sstream>
 
 #include "base/text_file.h"
 #include "core/config/values.h"
+#include "management/topology/yaml_input.h"
 
 namespace suvi {
 namespace {
@@ -30,17 +31,16 @@ size_t FindTabIndentation(std::string_view text) {
 
 YamlValue YamlValue::ParseDocument(std::string_view original_text, std::string_view file_name) {
   // yaml-cpp knows no CR line ending, and text pasted from a web page has no-break spaces.
-  const std::string text =
+  std::string text =
       ReplaceAll(ReplaceAll(ReplaceAll(original_text, "\r\n", "\n"), "\r", "\n"), "\u00a0", " ");
   if (const size_t offset = FindTabIndentation(text); offset != std::string::npos) {
     ThrowFileError(file_name, GetLineAt(text, offset), "YAML is indented with spaces, not tabs");
   }
   try {
-    // yaml-cpp queues all tokens of a collection that could be a key. None can follow a marker.
-    const bool is_flow_style = text.starts_with('{') || text.starts_with('[');
-    std::istringstream stream(is_flow_style ? "--- " + text : text);
-    YAML::Parser parser(stream);
     const auto document = std::make_shared<YamlDocument>();
+    YamlInput input(std::move(text), file_name, *document);
+    std::istream stream(&input);
+    YAML::Parser parser(stream);
     parser.HandleNextDocument(*document);
     // A loop over all documents would not end: after a stray comma, each further one is empty.
     if (YamlDocument next; parser.HandleNextDocument(next) && (next.HasScalar() || parser)) {
