@@ -22,17 +22,6 @@ FileDescriptor OpenPidfd(pid_t pid) {
   return FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
 }
 
-// The process-wide SIGKILL stays pending from kill(2) until the process is reaped.
-bool IsKillPending(pid_t pid) {
-  constexpr std::string_view kPrefix = "ShdPnd:";
-  std::ifstream status("/proc/" + std::to_string(pid) + "/status");
-  for (std::string line; std::getline(status, line);) {
-    if (!line.starts_with(kPrefix)) continue;
-    return (std::stoull(line.substr(kPrefix.size()), nullptr, 16) & (1U << (SIGKILL - 1))) != 0;
-  }
-  return false;
-}
-
 }  // namespace
 
 ProcessStat ReadProcessStat(pid_t pid) {
@@ -48,6 +37,17 @@ ProcessStat ReadProcessStat(pid_t pid) {
   std::istringstream(line.substr(name_end + 2)) >> stat.state >> skipped >> skipped >> skipped >>
       skipped >> skipped >> stat.flags;
   return stat;
+}
+
+// The process-wide SIGKILL stays pending from kill(2) until the process is reaped.
+bool IsKillPending(pid_t pid) {
+  constexpr std::string_view kPrefix = "ShdPnd:";
+  std::ifstream status("/proc/" + std::to_string(pid) + "/status");
+  for (std::string line; std::getline(status, line);) {
+    if (!line.starts_with(kPrefix)) continue;
+    return (std::stoull(line.substr(kPrefix.size()), nullptr, 16) & (1U << (SIGKILL - 1))) != 0;
+  }
+  return false;
 }
 
 void WaitForExit(const FileDescriptor& pidfd) {

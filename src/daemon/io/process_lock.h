@@ -30,6 +30,8 @@ struct ProcessStat {
 };
 
 ProcessStat ReadProcessStat(pid_t pid);
+// Whether the process has got SIGKILL, although it may not have exited.
+bool IsKillPending(pid_t pid);
 
 // Blocks until the process of `pidfd`, if it is open, has exited and so closed its sockets. Reaps
 // the process if it is a child of this one.

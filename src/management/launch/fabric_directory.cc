@@ -13,13 +13,13 @@
 
 #include <algorithm>
 #include <array>
-#include <csignal>
 #include <fstream>
 #include <sstream>
 
 #include "base/errors.h"
 #include "base/text_file.h"
 #include "daemon/daemon_interface.h"
+#include "management/launch/lock_holders.h"
 #include "management/launch/proc_mount.h"
 #include "management/launch/wait_until.h"
 
@@ -207,22 +207,16 @@ void CreateRunDirectory(const fs::path& run_directory) {
   RequireOwnRunDirectory(run_directory);
 }
 
-// Sends SIGCONT to the processes that hold a flock on `file`; see proc_locks(5).
-void ResumeLockHolders(const FileDescriptor& file) {
-  struct stat status = {};
-  CheckSystemCall(fstat(file.get(), &status), "fstat");
-  const std::string file_id =
-      fmt::format("{:02x}:{:02x}:{}", major(status.st_dev), minor(status.st_dev), status.st_ino);
-  std::ifstream locks("/proc/locks");
-  for (std::string line; std::getline(locks, line);) {
-    std::string skipped;
-    std::string type;
-    std::string locked_file_id;
-    pid_t pid = 0;
-    // The line of a waiting process has "->" as its second field.
-    std::istringstream(line) >> skipped >> type >> skipped >> skipped >> pid >> locked_file_id;
-    if (type == "FLOCK" && locked_file_id == file_id && pid > 0) kill(pid, SIGCONT);
-  }
+// A supervisor has this record lock, which is independent of the flock, while it stands in for a
+// killed holder of the DirectoryLock. If that exits meanwhile, the next holder waits.
+void SetBypassLock(const FileDescriptor& directory, bool is_locked) {
+  struct flock lock = {.l_type = static_cast<int16_t>(is_locked ? F_RDLCK : F_UNLCK)};
+  fcntl(directory.get(), F_OFD_SETLK, &lock);
+}
+
+bool HasBypassLock(const FileDescriptor& directory) {
+  struct flock lock = {.l_type = F_WRLCK};
+  return fcntl(directory.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
 }  // namespace
@@ -361,7 +355,11 @@ DirectoryLock::DirectoryLock(const fs::path& directory, std::defer_lock_t /*tag*
 
 bool DirectoryLock::TryAcquire() const {
   suspension_guard_ = std::make_unique<SuspensionGuard>();
-  if (!descriptor_.is_open() || flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return true;
+  if (!descriptor_.is_open()) return true;
+  if (flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) {
+    if (!HasBypassLock(descriptor_)) return true;
+    flock(descriptor_.get(), LOCK_UN);
+  }
   suspension_guard_.reset();
   return false;
 }
@@ -375,15 +373,22 @@ void DirectoryLock::WaitForLock(int operation) const {
   const auto try_lock = [&] {
     return flock(descriptor_.get(), operation | LOCK_NB) == 0 || errno != EWOULDBLOCK;
   };
-  while (resumes_holders_ && !WaitUntil(kResumptionInterval, try_lock))
-    ResumeLockHolders(descriptor_);
+  LockHolderWatch watch(descriptor_);
+  while (resumes_holders_ && !WaitUntil(kResumptionInterval, try_lock)) {
+    watch.UnblockHolders();
+    SetBypassLock(descriptor_, true);
+    if (watch.AreHoldersKilled()) return;
+    SetBypassLock(descriptor_, false);
+  }
   while (descriptor_.is_open() && flock(descriptor_.get(), operation) < 0) {
     if (errno != EINTR) CheckSystemCall(-1, "flock");
   }
+  while (HasBypassLock(descriptor_)) std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
 void DirectoryLock::Release() const {
   flock(descriptor_.get(), LOCK_UN);
+  SetBypassLock(descriptor_, false);
   suspension_guard_.reset();
 }
 

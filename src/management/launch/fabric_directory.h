@@ -70,8 +70,8 @@ class DirectoryLock {
   explicit DirectoryLock(const std::filesystem::path& directory);
   DirectoryLock(const std::filesystem::path& directory, std::defer_lock_t);
 
-  // For a supervisor: from now on, a long wait for the lock sends SIGCONT to its holders, because
-  // they cannot ignore SIGSTOP.
+  // For a supervisor: from now on, a long wait for the lock resumes or kills its suspended holders;
+  // see LockHolderWatch.
   void EnableHolderResumption() { resumes_holders_ = true; }
   void Acquire() const;
   // Excludes only the holders of Acquire and TryAcquire. It releases a held lock first.

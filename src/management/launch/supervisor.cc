@@ -1,7 +1,6 @@
 #include "management/launch/supervisor.h"
 
 #include <fmt/core.h>
-#include <poll.h>
 
 #include <algorithm>
 #include <csignal>
@@ -9,6 +8,7 @@
 #include "base/errors.h"
 #include "base/system_time.h"
 #include "core/config/values.h"
+#include "management/launch/supervisor_warning.h"
 
 namespace suvi {
 namespace {
@@ -27,12 +27,6 @@ Duration GetNextBackoff(Duration backoff, const Settings& settings) {
 // `suvi apply` spawns a new switch itself, once the removed ones have freed their ports.
 bool MayRespawn(const SwitchProcess& process) {
   return process.WasSpawned() && !process.IsKeptDead() && !process.IsUnderMaintenance();
-}
-
-// A reader of standard error that has stopped must not delay a respawn.
-void PrintWarningUnlessBlocked(const std::string& message) {
-  pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
-  if (poll(&request, 1, 0) > 0) PrintWarning(message);
 }
 
 }  // namespace

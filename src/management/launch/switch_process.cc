@@ -229,7 +229,7 @@ bool SwitchProcess::IsUnderMaintenance() const {
   const FileDescriptor file(open(GetPath(kMaintenanceExtension).c_str(), O_RDONLY | O_CLOEXEC));
   struct flock lock = {.l_type = F_WRLCK};
   return file.is_open() && fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK &&
-         ReadProcessStat(lock.l_pid).state != 'T';
+         ReadProcessStat(lock.l_pid).state != 'T' && !IsKillPending(lock.l_pid);
 }
 
 void SwitchProcess::RemoveFiles() const {
