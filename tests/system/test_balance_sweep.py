@@ -4,6 +4,8 @@ import shlex
 import subprocess
 import sys
 
+import pytest
+
 from harness import REPOSITORY, SUVI, TIMEOUT_S
 
 
@@ -55,3 +57,14 @@ def test_balance_holds_among_unequal_delays(tmp_path):
         write_program(program, f'exec {shlex.quote(str(SUVI))} "$@" --seed={seed}')
         process = run_sweep(program, tmp_path, "--family=delays", "--seeds=1", "--first-seed=90723")
         assert "balance failed" not in process.stdout
+
+
+@pytest.mark.parametrize("family, seed", [
+    # The first link of one path loses datagrams, and so does a later link of the other.
+    ("clos", 810137),
+    # A cut link leaves the topology, while other traffic fills one of several detours.
+    ("detours", 810087)])
+def test_balance_holds_with_every_packet_sampled(tmp_path, family, seed):
+    process = run_sweep(SUVI, tmp_path, f"--family={family}", "--seeds=1", f"--first-seed={seed}",
+                        "--set=wire_sample_interval=1")
+    assert process.returncode == 0, process.stdout + process.stderr
