@@ -73,9 +73,13 @@ TEST(LateFailoverTest, FailoverIsTimelyAsTheOnlyOtherRoundTripRisesTo8Periods) {
   }
 }
 
-TEST(KnownIssueTest, FailoverIsTimelyAsTheOnlyOtherRoundTripRisesToAlmost10Periods) {
-  const uint64_t late_count = CountLatePacketsBesideSlowPath("4700us", kProbePeriod);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+TEST(LateFailoverTest, FailoverIsTimelyAsTheOnlyOtherRoundTripRisesToAlmost10Periods) {
+  for (const char* delay : {"4500us", "4700us", "4900us"}) {
+    for (Duration lead_time{}; lead_time <= 3 * kProbePeriod; lead_time += kProbePeriod / 4) {
+      EXPECT_EQ(CountLatePacketsBesideSlowPath(delay, lead_time), 0)
+          << delay << " after " << ToSeconds(lead_time) << " s";
+    }
+  }
 }
 
 // The slow links' probe budgets carry as few floods as those of a large fabric.
