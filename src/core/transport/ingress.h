@@ -41,6 +41,7 @@ class Ingress {
                     size_t packet_count = 1);
   // In bytes. It is infinite for an idle channel that has met no congestion.
   [[nodiscard]] double GetWindowSize(ChannelKey key);
+  [[nodiscard]] const RunLimit& GetRunLimit(RackId rack) const { return paths_[rack].run_limit; }
   void HandleAck(RackId source_rack, const Ack& ack);
   // Optional: destroys the channels that HandleAck has left idle, while they are in the cache.
   void DestroyIdleChannels();

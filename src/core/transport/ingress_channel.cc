@@ -297,6 +297,7 @@ void IngressChannel::Transmit(Packet& packet) {
   if (packet.ip_size > 0) header.packet_count = packet.packet_count;
   packet.SetOutputWithHeader(PrependDataHeader(destination_.rack, header, packet.ip_packet()));
   if (packet.is_retransmitted) {
+    path_.run_limit.RecordLoss();
     context_.counters.retransmitted.Add(packet.packet_count);
     context_.counters.retransmitted_bytes.Add(packet.ip_size);
     if (is_remote())

@@ -158,6 +158,7 @@ bool IngressChannel::ReleaseResolvedPackets(const Ack& ack, uint64_t end) {
     if (!is_resolved) {
       previous = packet;
     } else if (packet->ip_size > 0) {
+      path_.run_limit.RecordDelivery(packet->packet_count, packet->is_retransmitted);
       Deactivate(*packet);
       ledger_.Confirm(accounts_[packet->source_port], sent_.RemoveAfter(previous));
     } else {

@@ -8,6 +8,7 @@
 #include "core/transport/rack_window.h"
 #include "core/transport/reorder_window.h"
 #include "core/transport/request_budget.h"
+#include "core/transport/run_limit.h"
 
 namespace suvi {
 
@@ -91,6 +92,7 @@ struct RackPath {
   Incarnation answered_incarnation = 0;
   // The latest from RecordRoute that was not zero.
   Incarnation advertised_incarnation = 0;
+  RunLimit run_limit;
   bool is_silent = false;
   // The latest from RecordRoute.
   RouteStatus route_status = RouteStatus::kNone;

@@ -274,14 +274,7 @@ int ResolveSendGroupCount(const Topology& topology) {
 uint32_t ResolveMaxRunPacketCount(const Topology& topology) {
   // As long as the piece of an elephant.
   constexpr Duration kMaxTransferTime = std::chrono::microseconds(50);
-  // The headers of a sealed datagram, and of a record with its labels.
-  constexpr uint32_t kMaxOverhead = 256;
   double size = kMaxRunSize;
-  // The loss of any of a run's datagrams would lose all of it.
-  if (IsDistributed(topology)) {
-    const uint32_t underlay_mtu = topology.settings.underlay_mtu.value_or(kMaxOverhead);
-    size = std::min<double>(size, underlay_mtu - kMaxOverhead);
-  }
   for (const TopologyLink& link : topology.links) {
     size = std::min(size, link.rate.GetBytesIn(kMaxTransferTime));
   }
