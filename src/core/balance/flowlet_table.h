@@ -16,7 +16,8 @@ struct Flowlet {
   uint64_t id : 8;
   uint64_t port : 8;
   uint32_t flow_hash;
-  // Bytes that the flowlet has carried, or packets since it was split.
+  // Bytes that the flowlet has carried, or packets since it was split, in whole pieces but the
+  // last.
   uint32_t size : 30;
   // The parity of the epoch of its latest packet at the ingress ToR.
   uint32_t epoch : 1;

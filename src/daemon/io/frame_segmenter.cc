@@ -58,6 +58,12 @@ size_t FrameSegmenter::GetMaxRunCount() const {
   return std::clamp<size_t>(kMaxRunSize / packet_size, 1, kMaxRunPacketCount);
 }
 
+size_t FrameSegmenter::GetRunCount(size_t index, size_t max_count) const {
+  if (frame_count_ <= max_count) return frame_count_ - index;
+  const auto sequence = LoadInteger<uint32_t>(&buffer_[layout_.tcp_offset + kTcpSequenceOffset]);
+  return std::min(max_count - (sequence / payload_size_ + index) % max_count, frame_count_ - index);
+}
+
 size_t FrameSegmenter::GetFrameSize(size_t index, size_t count) const {
   if (payload_size_ == 0) return buffer_.size();
   return std::min(buffer_.size() - index * payload_size_,

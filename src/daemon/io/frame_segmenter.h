@@ -23,6 +23,10 @@ class FrameSegmenter {
   [[nodiscard]] size_t frame_count() const { return frame_count_; }
   // The most frames that may form one run.
   [[nodiscard]] size_t GetMaxRunCount() const;
+  // Returns how many frames from `index` on form the next run. A read of over `max_count` is cut at
+  // multiples of that many segments in the flow's sequence space, so that its last run and the next
+  // read's first take the room of one in a datagram; see journal/tcp-runs.md.
+  [[nodiscard]] size_t GetRunCount(size_t index, size_t max_count) const;
   // With a `count` above 1, both are for one frame with a run of that many, from `index` on.
   [[nodiscard]] size_t GetFrameSize(size_t index, size_t count = 1) const;
   // Builds it in `frame`, which has the size of GetFrameSize.

@@ -214,7 +214,7 @@ void TapInputQueue::AddFrames(const FrameSegmenter& read, size_t queue_index, Ti
   if (max_count > 1)
     max_count = std::min(max_count, run_policy_.get_max_count(match.key, traffic_class));
   while (store_.unqueued_count() > 0) {
-    const size_t count = std::min(max_count, store_.unqueued_count());
+    const size_t count = read.GetRunCount(read.frame_count() - store_.unqueued_count(), max_count);
     const size_t charge = GetCharge(store_.GetNextFrameSize(read, count), count);
     while (is_unpaused && backlogs_[kUnpausedQueue] > 0 &&
            backlogs_[kUnpausedQueue] + charge > limits_.capacity) {

@@ -113,6 +113,23 @@ RC_GTEST_PROP(FrameCoalescerTest, DeliversTheFramesOfAnySplitIntoRuns, (uint16_t
   RC_ASSERT(DeliverFrames(frames, 2, counts).frames == expected);
 }
 
+TEST(FrameSegmenterTest, RunsOfAdjacentLongReadsAddUpToWholeRuns) {
+  const auto cut_read = [](uint32_t first_index, size_t frame_count) {
+    const Frame buffer =
+        BuildFrame({.sequence = 77 + 1000 * first_index, .payload_size = 1000 * frame_count});
+    const FrameSegmenter segmenter(MakeGsoHeader(1000), buffer);
+    std::vector<size_t> counts;
+    for (size_t index = 0; index < frame_count; index += counts.back()) {
+      counts.push_back(segmenter.GetRunCount(index, 21));
+    }
+    return counts;
+  };
+  EXPECT_EQ(cut_read(0, 45), (std::vector<size_t>{21, 21, 3}));
+  EXPECT_EQ(cut_read(45, 45), (std::vector<size_t>{18, 21, 6}));
+  // A read that fits one run stays whole.
+  EXPECT_EQ(cut_read(90, 21), std::vector<size_t>{21});
+}
+
 TEST(FrameSegmenterTest, CompletesAPartialChecksum) {
   const Frame expected = BuildFrame({.payload_size = 33});
   Frame buffer = expected;
