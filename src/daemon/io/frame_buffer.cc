@@ -71,7 +71,7 @@ void FrameBuffer::Recover(bool has_stream_ended) {
   commit().Set(next);
 }
 
-mmsghdr& FrameBuffer::PrepareInput() {
+mmsghdr& FrameBuffer::PrepareInput(size_t run_size) {
   ProcessCommits& commits = storage_.commits;
   // The file keeps the start of an incomplete frame while read_buffer is overwritten.
   ReleaseReadBuffer();
@@ -85,8 +85,10 @@ mmsghdr& FrameBuffer::PrepareInput() {
                 .is_reading = true});
   has_read_buffer_ = true;
   const size_t capacity = std::min(file_.bytes().size(), commits.read_buffer.size());
+  const size_t aligned_size = run_size > 0 ? capacity / run_size * run_size : 0;
   read_piece_ = {&commits.read_buffer[rest.size()],
-                 std::min(max_read_size_, capacity - rest.size())};
+                 aligned_size > rest.size() ? aligned_size - rest.size()
+                                            : std::min(max_read_size_, capacity - rest.size())};
   commits.read_message.msg_hdr = {.msg_iov = &read_piece_, .msg_iovlen = 1};
   return commits.read_message;
 }

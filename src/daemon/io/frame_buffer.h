@@ -20,8 +20,9 @@ class FrameBuffer {
   FrameBuffer(const PortStorage& storage, size_t max_read_size, bool has_stream_ended);
 
   // Returns the argument of recvmmsg(2), with one piece. HasFrame must be false. Invalidates
-  // earlier frames. CommitInput must follow, also if the call fails.
-  mmsghdr& PrepareInput();
+  // earlier frames. CommitInput must follow, also if the call fails. With a `run_size`, the input
+  // becomes at most the largest multiple of it that fits, also above `max_read_size`.
+  mmsghdr& PrepareInput(size_t run_size = 0);
   void CommitInput();
   // Call it before another port reads. The core must have taken each frame from TakeFrame.
   void ReleaseReadBuffer() {

@@ -367,7 +367,10 @@ Bytes StreamHostPort::TakeFrames(Input& input) {
   size_t count = CountRunFrames(stream, 2);
   if (count > 1) {
     const FlowKey flow = GetFlowKey(ParseIpFrame(frame).value());
-    count = CountRunFrames(stream, run_policy_.get_max_count(flow, input.frame_class));
+    const size_t max_count = run_policy_.get_max_count(flow, input.frame_class);
+    count = CountRunFrames(stream, max_count);
+    if (count > 1 && count == max_count)
+      input.run_size = count * (kLengthPrefixSize + frame.size());
   }
   input_packet_count_ = count;
   input.marked_size -= std::min(input.marked_size, count * (kLengthPrefixSize + frame.size()));
@@ -421,7 +424,7 @@ void StreamHostPort::ReadInput(Input& input) {
   FinishReading();
   Connection& connection = input.connections.front();
   storage_.port_commits().streams[input.traffic_class].entry_id.Set(connection.entry.id());
-  mmsghdr& message = input.buffer.PrepareInput();
+  mmsghdr& message = input.buffer.PrepareInput(input.run_size);
   const int error = recvmmsg(connection.socket.get(), &message, 1, 0, nullptr) < 0 ? errno : 0;
   input.buffer.CommitInput();
   if (const size_t size = message.msg_len; size > 0) {

@@ -94,6 +94,9 @@ class StreamHostPort final : public HostPortIo {
     uint64_t entry_id = 0;
     // See MarkInput.
     size_t marked_size = 0;
+    // In the stream, of the last run that had its most packets. Reads of a multiple of it cut no
+    // further such run short.
+    size_t run_size = 0;
     std::deque<Connection> connections;
   };
 

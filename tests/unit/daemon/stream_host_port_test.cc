@@ -137,6 +137,27 @@ TEST_F(StreamHostPortTest, WritesRunsAsTheirPacketsFrames) {
   EXPECT_TRUE(ReceiveWaitingText(client) == expected);
 }
 
+TEST_F(StreamHostPortTest, OnlyTheFirstReadOfABacklogCutsARunShort) {
+  constexpr size_t kRunPacketCount = 13;
+  port.SetRunPolicy(
+      {.get_max_count = [](const FlowKey&, TrafficClass) { return kRunPacketCount; }});
+  const FileDescriptor client = ConnectClient(path);
+  std::string stream;
+  for (uint16_t id = 0; stream.size() < 170'000; ++id) {
+    const Frame frame = BuildPrefixedPacketRun(id, 1);
+    stream.append(frame.begin(), frame.end());
+  }
+  ASSERT_TRUE(SendText(client, stream));
+  std::vector<size_t> counts;
+  while (BeginBatch(true)) {
+    while (port.ReadFrame(kAllClasses)) counts.push_back(port.input_packet_count());
+  }
+  EXPECT_EQ(std::reduce(counts.begin(), counts.end()) * BuildPrefixedPacketRun(0, 1).size(),
+            stream.size());
+  counts.pop_back();
+  EXPECT_LE(counts.size() - std::ranges::count(counts, kRunPacketCount), 1);
+}
+
 TEST_F(StreamHostPortTest, ReadsOldConnectionsFirstAndWritesToTheNewest) {
   SendText(ConnectClient(path), EncodeFrame("first") + EncodeFrame("truncated").substr(0, 7));
   const FileDescriptor superseded_client = ConnectClient(path);
