@@ -66,7 +66,7 @@ This is a model's review. Runs are simulated unless they say real, and the real 
 | Starved cores cause backlog and late `failover` | The system | The same two fixes, and [the last resort](bugs/last-resort-takes-cut-link.md). The most overloaded run [still broke `failover`](bugs/small-packets-sustain-overload.md), by 0.7 periods | `failover` after a probe fallback is a known issue |
 | `balance` fails as an overload ends | The system | `BalanceHoldsInTheWindowInWhichABacklogEnds` | Known issue |
 | `balance` fails after a tenfold slowdown | The system | [The load alternates](bugs/load-alternates-between-slowed-links.md): `test_balance_holds_on_uplinks_that_are_slowed_tenfold` | Fixed |
-| `balance` fails beside delayed or lossy links | The system | [Fixed in part](bugs/slow-hops-were-not-balanced.md): `test_balance_holds_among_unequal_delays` | Fixed among [unequal delays](bugs/unequal-delays-leave-a-link-full.md) |
+| `balance` fails beside delayed or lossy links | The system | [Fixed in part](bugs/slow-hops-were-not-balanced.md): `test_balance_holds_among_unequal_delays` | Known issue among [unequal delays](bugs/unequal-delays-leave-a-link-full.md) |
 | `balance` fails at a probe fallback | The system | `BalanceHoldsAmongDelaySpikesThatCauseAProbeFallback` | Known issue |
 | 30 P to leave a failed detour | The system | Fixed: `FailedDetourIsLeftInTimeAfterADelaySpike` | Fixed, also for [three outages at once](bugs/deferred-flood-hides-dead-end.md) |
 | A healed link carries traffic into a dead end | The system | Fixed: `ShortCutAfterADelaySpikeRevivesNoFailedPath` | Limit removed |

@@ -1,4 +1,4 @@
-# A link among unequal delays stayed over 90%
+# A link among unequal delays can stay over 90% (open)
 
 - **Found by:** the balance sweep, with `--family delays`.
 - **Symptom:** In 2 of 800 seeds, a link averages 90 to 96% under steady load beside a path under 50% (simulated).
@@ -24,4 +24,13 @@ A fix seemed to need a load for each class in the probes. But the higher class i
 | **Every class follows the probes beside a slow hop** | 0 |
 | Both | 0 |
 
-- **Test:** `UnequalPathsTest.SlowHopIsNotFilledWhileAFastHopHasRoom` and `test_balance_holds_among_unequal_delays`.
+That looked like the whole cause, but 4 of 160 seeds still fail, at 90 to 92%, just after the outage. **The slow weight rises too slowly.** At the load level of 87.5%, it needs 35 P or more to reach zero from its minimum. `delays` 810103 fails in the same way.
+In `graphs` 810166, a hop with all the traffic is found lossy after 35 P. Its weight starts at zero, so the traffic moves to a full hop, and needs 55 P to return. These two are the only such failures in 1,300 fresh fabrics with every packet sampled.
+
+| Not kept (simulated) | Failing seeds of the simulator, before and after |
+|---|---|
+| The fast hop's load is advertised from a slow weight of 0.95 on | 90723: 4 of 160; 2 of 160 |
+| Any load above the target brings the weight to zero within 8 P | 90723: 4 of 160; 1 of 240. But 810103: 2 of 12; 5 of 12 |
+| The weight is not applied while each fast hop is full and has no share | 810166: 6 of 6; 4 of 6 |
+
+- **Test:** `UnequalPathsTest.SlowHopIsNotFilledWhileAFastHopHasRoom` and `test_traffic_beside_a_backlog_and_a_slow_hop_follows_the_probes`. `test_balance_holds_among_unequal_delays` is expected to fail.
