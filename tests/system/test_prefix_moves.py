@@ -52,6 +52,26 @@ def test_prefix_can_reply_between_the_applies_of_two_machines(
     assert client.receive_udp() == b"request"
 
 
+def test_previous_owner_is_updated_first_and_can_answer_an_earlier_packet(
+        make_fabric: Callable[[], Fabric]) -> None:
+    # The reply has 10 probe periods.
+    settings = {"probe_period": "400ms"}
+    fabric = start_graph(make_fabric(), settings=settings, hosts=MOVED_HOSTS)
+    client, owner = fabric.connect_host(0), fabric.connect_host(1)
+    client.send_udp(PREFIX_ADDRESS, b"request")
+    assert owner.receive_udp() == b"request"
+    owner.ip = PREFIX_ADDRESS
+    with spawn_apply(fabric, settings=settings, hosts=PREVIOUS_HOSTS) as process:
+        assert process.stdout
+        updates = (line for line in process.stdout if line.endswith(" updated\n"))
+        assert [next(updates), next(updates)] == ["tor-1 updated\n", "tor-0 updated\n"]
+        fabric.run("status")
+        owner.send_udp(client.ip, b"reply")
+        assert client.receive_udp() == b"reply"
+    owner.send_udp(client.ip, b"revoked")
+    wait_until(lambda: count_invalid_sources(fabric) == 1)
+
+
 def test_stored_input_of_a_dead_tor_outlasts_the_move_of_its_prefix(
         make_fabric: Callable[[], Fabric]) -> None:
     settings = {"ingress_buffer": "16", "hold_buffer": "16"}

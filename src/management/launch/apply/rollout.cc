@@ -35,7 +35,7 @@ namespace fs = std::filesystem;
 // A new process has stopped hashing, and the copies that its handover lost are resent, within this
 // time. An earlier handover could lose the same packets again; see journal/live-reconfiguration.md.
 constexpr int kRecoveryPeriods = 10;
-// The previous owner of a prefix has this long to answer the last packets that were sent to it.
+// The previous owner of a prefix has this long to answer the last packets that it got as the owner.
 constexpr int kReplyPeriods = 10;
 // Above the smallest input file of a host port, and above the custody file of an idle ToR.
 constexpr size_t kInitialFileSize = 192 << 10;
@@ -279,21 +279,7 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     if (!has_started) throw OperationError(name + " did not start");
     on_progress(name, "started");
   }
-  bool has_previous_owner = false;
-  for (const auto& [text, config] : files_) {
-    if (!config.is_tor()) continue;
-    has_previous_owner |=
-        BeginPrefixMove(fabric(), running_files_->ReadFile(config.name).config, target_.addresses);
-  }
-  for (const auto& wave : PlanHandoverWaves(target_, UpdateSwitchesInPlace(on_progress))) {
-    ReconfigureWave(wave, on_progress);
-    RequireRunningProcesses(transaction_, replacement_times_);
-  }
-  transaction_.ClearDrainChecks();
-  if (has_previous_owner) {
-    transaction_.SleepFor(kReplyPeriods * files_.front().config.probe_period() +
-                          files_.front().config.round_trip);
-  }
+  ReconfigureSwitches(on_progress);
   EndPrefixMoves(fabric());
   if (!are_namespaces_complete) {
     WaitForAcceptedPackets(transaction_);
@@ -422,15 +408,41 @@ void Rollout::DrainMovedSwitches() {
   if (!links.empty()) transaction_.SleepFor(LeaseLinkDrains(transaction_, fabric(), links));
 }
 
-std::vector<SwitchId> Rollout::UpdateSwitchesInPlace(const ProgressHandler& on_progress) {
-  std::vector<const ConfigFile*> outdated_files;
+void Rollout::ReconfigureSwitches(const ProgressHandler& on_progress) {
+  std::vector<const ConfigFile*> owner_files;
+  std::vector<const ConfigFile*> other_files;
   for (const ConfigFile& file : files_) {
-    if (IsOutdated(file)) outdated_files.push_back(&file);
+    const bool has_previous_owner =
+        file.config.is_tor() &&
+        BeginPrefixMove(fabric(), running_files_->ReadFile(file.config.name).config,
+                        target_.addresses);
+    (has_previous_owner ? owner_files : other_files).push_back(&file);
   }
-  const std::set<SwitchId> updated_ids = UpdateRunningSwitches(transaction_, outdated_files);
+  // A ToR with the new prefixes permits the replies to the packets that it delivers from then on.
+  // So those of the previous owners go first, and the wait for earlier replies overlaps the rest.
+  std::vector<SwitchId> handover_ids = UpdateSwitchesInPlace(owner_files, on_progress);
+  const bool are_owners_updated = handover_ids.empty();
+  const TimePoint update_time = GetMonotonicTime();
+  std::ranges::copy(UpdateSwitchesInPlace(other_files, on_progress),
+                    std::back_inserter(handover_ids));
+  std::ranges::sort(handover_ids);
+  for (const auto& wave : PlanHandoverWaves(target_, handover_ids)) {
+    ReconfigureWave(wave, on_progress);
+    RequireRunningProcesses(transaction_, replacement_times_);
+  }
+  transaction_.ClearDrainChecks();
+  if (owner_files.empty()) return;
+  const Duration elapsed = are_owners_updated ? GetMonotonicTime() - update_time : Duration::zero();
+  transaction_.SleepFor(kReplyPeriods * files_.front().config.probe_period() - elapsed);
+}
+
+std::vector<SwitchId> Rollout::UpdateSwitchesInPlace(std::vector<const ConfigFile*> files,
+                                                     const ProgressHandler& on_progress) {
+  std::erase_if(files, [&](const ConfigFile* file) { return !IsOutdated(*file); });
+  const std::set<SwitchId> updated_ids = UpdateRunningSwitches(transaction_, files);
   for (const SwitchId id : updated_ids) on_progress(target_.switches[id].name, "updated");
   std::vector<SwitchId> ids;
-  for (const ConfigFile* file : outdated_files) {
+  for (const ConfigFile* file : files) {
     if (!updated_ids.contains(file->config.id)) ids.push_back(file->config.id);
   }
   return ids;

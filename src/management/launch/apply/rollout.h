@@ -75,8 +75,11 @@ class Rollout {
                            Duration settle_time);
   // Waits until the traffic has left the local links of the running switches that the target moves.
   void DrainMovedSwitches();
-  // Returns the switches that still are outdated.
-  std::vector<SwitchId> UpdateSwitchesInPlace(const ProgressHandler& on_progress);
+  // Updates or hands over each outdated switch, and waits for the replies from moved prefixes.
+  void ReconfigureSwitches(const ProgressHandler& on_progress);
+  // Returns the switches of `files` that still are outdated.
+  std::vector<SwitchId> UpdateSwitchesInPlace(std::vector<const ConfigFile*> files,
+                                              const ProgressHandler& on_progress);
   // See PlanHandoverWaves. It throws the first error once no new process is left unwatched.
   void ReconfigureWave(std::span<const SwitchId> ids, const ProgressHandler& on_progress);
   // Returns false if the switch stays dead, with its new configuration.
