@@ -223,7 +223,9 @@ void Fabric::ForgetPreviousTopology(const Fabric& previous) const {
   fs::remove(directory_ / kPreviousManifestFileName);
 }
 
-Topology Fabric::ReadAppliedFile() const { return ParseTopologyJson(texts_.file); }
+Topology Fabric::ReadAppliedFile() const {
+  return texts_.file == texts_.topology ? topology_ : ParseTopologyJson(texts_.file);
+}
 
 void Fabric::Reopen() {
   manifest_id_ = ReadManifestId(directory_);
