@@ -8,7 +8,6 @@
 
 #include <fstream>
 #include <set>
-#include <sstream>
 
 #include "base/errors.h"
 #include "daemon/daemon_interface.h"
@@ -172,17 +171,8 @@ bool NamespaceWatch::IsAbandoned() {
 }
 
 bool NamespaceWatch::HasOtherMount() const {
-  const std::string namespace_root =
-      fmt::format("net:[{}]", file_ids_[0].value_or(FileId()).second);
-  std::vector<std::string> mount_points;
-  std::ifstream mounts("/proc/self/mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    std::string skipped;
-    std::string root;
-    std::string mount_point;
-    std::istringstream(line) >> skipped >> skipped >> skipped >> root >> mount_point;
-    if (root == namespace_root) mount_points.push_back(mount_point);
-  }
+  std::vector<std::string> mount_points =
+      ListMountPoints(fmt::format("net:[{}]", file_ids_[0].value_or(FileId()).second));
   const auto remove_name = [&](const TapRecord& record) {
     // A recursive bind mount of /run repeats the fabric's name under a prefix.
     std::erase_if(mount_points, [&](const std::string& mount_point) {

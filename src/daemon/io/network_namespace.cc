@@ -118,6 +118,19 @@ bool IsOwnNamespace(const FileDescriptor& namespace_file) {
          ReadNamespaceId(namespace_file);
 }
 
+std::vector<std::string> ListMountPoints(std::string_view root_prefix) {
+  std::vector<std::string> mount_points;
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    std::string skipped;
+    std::string root;
+    std::string mount_point;
+    std::istringstream(line) >> skipped >> skipped >> skipped >> root >> mount_point;
+    if (root.starts_with(root_prefix)) mount_points.push_back(mount_point);
+  }
+  return mount_points;
+}
+
 std::vector<std::filesystem::path> ListNamespaceFiles() {
   std::vector<std::filesystem::path> paths;
   std::set<ino_t> inodes;
@@ -127,14 +140,7 @@ std::vector<std::filesystem::path> ListNamespaceFiles() {
       paths.push_back(path);
     }
   };
-  std::ifstream mounts("/proc/self/mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    std::string skipped;
-    std::string root;
-    std::string mount_point;
-    std::istringstream(line) >> skipped >> skipped >> skipped >> root >> mount_point;
-    if (root.starts_with("net:[")) add_path(mount_point);
-  }
+  for (const std::string& mount_point : ListMountPoints("net:[")) add_path(mount_point);
   for (const auto& process : std::filesystem::directory_iterator("/proc")) {
     add_path(process.path() / "ns/net");
   }

@@ -49,6 +49,8 @@ class NamespaceScope {
 
 // Whether `namespace_file` is the calling thread's network namespace.
 bool IsOwnNamespace(const FileDescriptor& namespace_file);
+// Those whose root starts with `root_prefix`. A network namespace has the root "net:[INODE]".
+std::vector<std::string> ListMountPoints(std::string_view root_prefix);
 // Returns a file of each network namespace that a mount or a process holds.
 std::vector<std::filesystem::path> ListNamespaceFiles();
 
