@@ -4,7 +4,7 @@
 Each fabric has the pods of the `large` preset, the probe period that `auto` gives it, and links
 that carry 30 KB in a period. It loses a spine, then a pod, then a plane. Each failure is observed
 until its links have been removed. The last column is the exponent of a least-squares fit to the
-number of links. The default series needs 32 cores, 80 GB and about 10 minutes.
+number of links. The default series needs 32 cores, 100 GB and about 10 minutes.
 """
 
 import argparse

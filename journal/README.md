@@ -24,6 +24,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [loop-free-routing.md](loop-free-routing.md) | A DAG for loads, a flooded map for detours, and the last resort |
 | [fabric-start.md](fabric-start.md) | Why most cores were idle while 3,328 switches started |
 | [map-at-scale.md](map-at-scale.md) | A shared graph, subscriptions, repaired paths, a barrier at the start, and no first answer |
+| [growth-with-racks.md](growth-with-racks.md) | The start, the idle cost and failures from 512 to 4,096 racks |
 | [outage-filter.md](outage-filter.md) | Why a dead switch floods about two entries, and when the rest follows |
 | [rack-runs.md](rack-runs.md) | Routes computed for runs of racks, and smaller vectors and tables |
 | [wide-switches.md](wide-switches.md) | 254 links for each switch |
@@ -48,6 +49,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [cpu-pinning.md](cpu-pinning.md), [scheduler-weights.md](scheduler-weights.md) | Packing 832 switches on 32 cores |
 | [placement.md](placement.md) | Which machine runs which switch |
 | [several-machines.md](several-machines.md) | Running across machines |
+| [large-on-many-machines.md](large-on-many-machines.md) | `large` on 64 machines, and `reference` on 24 and 48 |
 | [link-sessions.md](link-sessions.md) | Sealing, the handshake, and the datagram size between machines |
 | [process-identity.md](process-identity.md) | Finding switch processes and their files |
 | [host-queues.md](host-queues.md) | Fair queues and ECN for Linux hosts, and where an MPI ring step's time goes |

@@ -60,7 +60,7 @@ With [the runs of racks](rack-runs.md) too, on **4 cores that a build and tests 
 | Down transitions of healthy links | 6 | 5 | 0 | |
 
 At 2,048 racks the plane's loss had a second peak from 32 to 40 P, whose cause was not found. The run on 32 cores had none.
-**4,096 racks have not started.** One attempt at the whole series on 32 cores first touched 90 GB, had 9,300 s of stolen time in 700 s, and printed nothing. A second one in that machine, with 5,500 s of stolen time, had 6,396 of 6,400 switches at their barrier after 70 s. By extrapolation that size needs about 80 GB.
+[The series on 32 cores](growth-with-racks.md) goes up to 4,096 racks.
 
 With four planes, 2,048 racks and 2,560 packets/s on those 4 cores, the longest delay after a plane's loss fell from 7.3 P to 1.5 P. The switches used at most 3.1 cores, against 1.8 before the fault.
 
