@@ -24,6 +24,10 @@ constexpr int kMaxExcessPeriods = 2;
 constexpr int kDrainTimeoutPeriods = 8;
 // The limit's first step while the queue is empty. Each further one is this much larger.
 constexpr double kGrowthStep = 1.0 / 32;
+// An unused limit would admit the next burst whole. So it grows only to this multiple of the
+// received rate, until so many measurements in a row have shown that the shortage is over.
+constexpr double kMaxUnusedFactor = 1.25;
+constexpr int kMinLastingEmptyCount = 16;
 // Less than any probe.
 constexpr double kMinBytesPerPeriod = 16;
 // With a period of jitter, the probe still arrives within the dead interval.
@@ -146,7 +150,11 @@ void SendRate::UpdateLimit(Duration queue_delay, bool is_rising, TimePoint now) 
   } else if (factor >= 1) {
     // The link may have had little to send, and the received rate lags behind the limit.
     const double growth = (factor - 1) / 2 + std::max(short_delay_count_ - 2, 0) * kGrowthStep;
-    rate = std::max(rate, limit_->bytes_per_second() * (1 + growth));
+    const double max_rate = short_delay_count_ < kMinLastingEmptyCount
+                                ? std::max(limit_->bytes_per_second(),
+                                           kMaxUnusedFactor * GetReceivedRate().bytes_per_second())
+                                : HUGE_VAL;
+    rate = std::max(rate, std::min(limit_->bytes_per_second() * (1 + growth), max_rate));
   } else if (queue_delay < period() && rate < kMinUsedFraction * limit_->bytes_per_second()) {
     // Such a delay would begin no limit, and must not cut one to what the link happened to send.
     rate = std::max(rate, factor * limit_->bytes_per_second());
