@@ -35,3 +35,8 @@ That a send with more packets behind it shows a backlog. Any batch with two pack
 
 A host that sends at its line rate without a break, and met no congestion before its ToR's outage, now has the lower class for 20 times the outage instead of 4. That matters only if other traffic arrives on its links meanwhile.
 Above 95% load, a backlog still outlasts the bound.
+
+## A congested destination
+
+`IncastBacklogReturnsToItsSizeBesideAnUncongestedFlow` stays open, and no change was tried. A congested destination has no spare rate, so its backlog shrinks only by as much as the ToR reads less from the host. A stream connection is one queue,
+so that slows the host's other flows by the same factor, which the promise of 10 P forbids. A TAP port could drain one destination's queue alone, but its accounts do not yet know which flows can be paused.

@@ -42,8 +42,32 @@ On real processes, three runs of 10 s alternately with 0.4.0, on 32 quiet cores 
 | 0.5; 5 ms | 64.6, 65.1, 65.3 | 459 to 675 | 81.4, 80.4, 82.0 | 101 to 148 | 2.0 to 5.9 |
 | 0.2; 10 ms | 63.7, 63.7, 62.9 | 732 to 808 | 77.5, 73.3, 75.1 | 120 to 163 | 3.0 to 4.6 |
 
-That misses the target of 85%. The network is idle for 6% of the time: a channel's window follows the longest of its links' queues, so one link of a plane runs empty while another has a backlog. The resent
-packets probably waited in one of those queues. Loss timers and queue targets that follow each path's round trip are the next thing to try.
+That missed the target of 85%, with the network idle for 6% of the time. The guess was that loss timers and queue targets had to follow each path's round trip.
+
+## A limit that nothing uses
+
+A trace of each link's delay, limit and budget on real processes showed another cause. Whenever the channels' windows left a link idle for a few periods, its limit went on growing, to over twice what it carried. The next burst then
+passed whole, the queue jumped to 3 or 4 P, and the cut that followed left the network idle. A limit now grows only to 1.25 times the received rate, until the queue has been empty for 16 measurements.
+
+The benchmark's fabric, **simulated** with three seeds; cells are the hosts' share of the limit in %. The last column is the slowest flow of `EveryTierLeavesAnInfeasibleProbePeriodAndReturnsToIt`, over 24 seeds:
+
+| Limit over load | 0.75 | 0.5 | 0.2 | 0.075 | Ends at, ms (limit 240) |
+|---|---|---|---|---|---|
+| Before | 80 to 84 | 84 to 87 | 87 to 89 | 85 | 220 to 227 |
+| **The bound on growth** | 86 to 88 | 88 to 89 | 89 | 87 to 88 | 220 to 227 |
+| A target that rises twice as steeply for slower links, from about P/4 | 84 to 86 | 86 to 87 | 87 to 88 | 81 to 86 | |
+| Both | 86 to 89 | 89 | 88 to 90 | 86 to 87 | **223 to 275** |
+| Twice the control time | | 87 to 88 | | | |
+| Half the budget's depth | | 84 to 88 | | | |
+
+The steeper target equalizes the links of one queue, and carried up to 87% on real processes. But its lower start is below the probes' own queue where datagrams are scarce, so it was not kept.
+
+Real processes at half the load, three alternating runs of 10 s on three cores of a busy machine:
+
+| | % of the limit | Resent, % | Link ends down |
+|---|---|---|---|
+| Before | 81.0, 79.7, 81.1 | 1.9 to 3.1 | 30 to 45 |
+| Now | 84.2, 86.3, 85.9 | 0.3 to 1.6 | 2 to 13 |
 
 ## Wrong guesses
 
