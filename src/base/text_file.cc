@@ -8,9 +8,12 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <csignal>
 #include <cstring>
 #include <fstream>
 #include <random>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
@@ -30,6 +33,48 @@ void RefuseZeroBytes(const std::filesystem::path& path, std::string_view text, s
                    "found a zero byte, as in UTF-16 or binary files; save the file as UTF-8");
   }
 }
+
+// While it exists, a read beyond the end of a mapped file finds zeros, instead of raising SIGBUS.
+class TruncationGuard {
+ public:
+  TruncationGuard(void* data, size_t size)
+      : data_(static_cast<char*>(data)), size_(size), outer_guard_(current_guard.exchange(this)) {
+    struct sigaction action = {};
+    action.sa_sigaction = HandleSignal;
+    action.sa_flags = SA_SIGINFO;
+    sigaction(SIGBUS, &action, &previous_action_);
+  }
+  TruncationGuard(const TruncationGuard&) = delete;
+  TruncationGuard& operator=(const TruncationGuard&) = delete;
+  ~TruncationGuard() {
+    sigaction(SIGBUS, &previous_action_, nullptr);
+    current_guard = outer_guard_;
+  }
+
+  [[nodiscard]] bool has_faulted() const { return has_faulted_; }
+
+ private:
+  // The faulting instruction runs again, with the zeros or with the previous handler.
+  static void HandleSignal(int /*signal*/, siginfo_t* info, void* /*context*/) {
+    TruncationGuard& guard = *current_guard;
+    const auto* address = static_cast<const char*>(info->si_addr);
+    if (address >= guard.data_ && address < guard.data_ + guard.size_ &&
+        mmap(guard.data_, guard.size_, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) !=
+            MAP_FAILED) {
+      guard.has_faulted_ = true;
+    } else {
+      sigaction(SIGBUS, &guard.previous_action_, nullptr);
+    }
+  }
+
+  static inline std::atomic<TruncationGuard*> current_guard = nullptr;
+
+  char* data_;
+  size_t size_;
+  std::atomic<bool> has_faulted_ = false;
+  TruncationGuard* outer_guard_;
+  struct sigaction previous_action_ = {};
+};
 
 }  // namespace
 
@@ -69,8 +114,21 @@ void VisitTextFile(const std::filesystem::path& path, size_t max_size,
   if (data == MAP_FAILED) ThrowReadError(path, std::strerror(errno));
   const absl::Cleanup unmap = [&] { munmap(data, size); };
   const std::string_view text(static_cast<const char*>(data), size);
-  RefuseZeroBytes(path, text, 0);
-  visit(text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
+  const TruncationGuard guard(data, size);
+  // The rest of the last page reads as zeros without a signal.
+  const auto refuse_truncation = [&] {
+    if (guard.has_faulted() || std::cmp_less(lseek(file.get(), 0, SEEK_END), size)) {
+      ThrowReadError(path, "the file was truncated while it was read");
+    }
+  };
+  try {
+    RefuseZeroBytes(path, text, 0);
+    visit(text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
+  } catch (const std::exception&) {
+    refuse_truncation();
+    throw;
+  }
+  refuse_truncation();
 }
 
 void WriteTextFile(const std::filesystem::path& path, std::string_view text) {

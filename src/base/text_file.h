@@ -14,7 +14,8 @@ inline constexpr size_t kMaxTextFileSize = size_t{4} << 30;
 std::string ReadTextFile(const std::filesystem::path& path, size_t max_size = kMaxTextFileSize);
 
 // Calls `visit` with the result of ReadTextFile. A large regular file is mapped, which takes
-// neither a copy nor memory; the process then gets SIGBUS if another truncates the file.
+// neither a copy nor memory. If another process truncates it meanwhile, the text reads as zeros,
+// and the result is an InputError. Only one thread at a time may call it.
 void VisitTextFile(const std::filesystem::path& path, size_t max_size,
                    const std::function<void(std::string_view)>& visit);
 

@@ -37,5 +37,20 @@ TEST(TextFileTest, MappedFileIsCheckedLikeAReadOne) {
   fs::remove(path);
 }
 
+TEST(TextFileTest, MappedFileThatIsTruncatedWhileItIsReadIsAnError) {
+  const fs::path path = fs::temp_directory_path() / ("suvi-truncated-" + std::to_string(getpid()));
+  std::string text;
+  text.resize(16 << 20, 'x');
+  for (const size_t new_size : {size_t{0}, text.size() / 2, text.size() - 1}) {
+    WriteTextFile(path, text);
+    const auto truncate_and_read = [&](std::string_view mapped) {
+      fs::resize_file(path, new_size);
+      EXPECT_FALSE(mapped == text);
+    };
+    EXPECT_THROW(VisitTextFile(path, SIZE_MAX, truncate_and_read), InputError) << new_size;
+  }
+  fs::remove(path);
+}
+
 }  // namespace
 }  // namespace suvi
