@@ -71,12 +71,14 @@ bool FrameCoalescer::IsIntact(size_t index, TcpLayout layout) const {
 }
 
 size_t FrameCoalescer::WriteFrames(std::span<const iovec> frames, const Writer& write) {
+  WriteKeptFrames(write);
   frames_ = frames;
   ProcessCommits& commits = storage_.commits;
   commits.started_frames = commits.finished_frames = {};
   commits.output.Set({.commit_count = storage_.counters.commits.count.Get(), .is_tap = true});
   commits.tap_run.Set({});
   for (size_t index = 0; index < frames.size();) {
+    if (has_kept_frames()) return index;
     if (const auto run = PacketRunFrames::Parse(frames[index])) {
       if (!WritePacketRun({.first_index = index}, *run, write)) return index;
       ++index;
@@ -145,9 +147,34 @@ bool FrameCoalescer::WriteStoredRun(size_t index, const Writer& write) {
       break;
     }
   }
+  if (index > 0) {
+    storage_.counters.unread.Add(run.frame_count - index);
+    for (size_t rest_index = index; rest_index < run.frame_count; ++rest_index) {
+      const Bytes frame = GetFrame(rest_index);
+      kept_frames_.emplace_back(frame.begin(), frame.end());
+    }
+  }
   frames_ = outer_frames;
-  if (index > 0) storage_.counters.unread.Add(run.frame_count - index);
   return index > 0;
+}
+
+void FrameCoalescer::WriteKeptFrames(const Writer& write) {
+  for (const VirtioHeader header{}; has_kept_frames(); kept_frames_.pop_front()) {
+    const std::vector<uint8_t>& frame = kept_frames_.front();
+    const std::array pieces = {MakePiece(&header, sizeof(header)),
+                               MakePiece(frame.data(), frame.size())};
+    if (!write(pieces)) return;
+    storage_.port_commits().tap_write_count.Add();
+  }
+}
+
+void FrameCoalescer::ReaddressKeptFrames(const MacAddress& old_address,
+                                         const MacAddress& new_address) {
+  for (std::vector<uint8_t>& frame : kept_frames_) {
+    if (std::equal(old_address.begin(), old_address.end(), frame.begin())) {
+      std::ranges::copy(new_address, frame.begin());
+    }
+  }
 }
 
 bool FrameCoalescer::HasInterruptedWrite() const {

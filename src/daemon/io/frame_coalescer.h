@@ -2,8 +2,10 @@
 
 #include <sys/uio.h>
 
+#include <deque>
 #include <functional>
 
+#include "core/config/address_plan.h"
 #include "core/wire/stream_run.h"
 #include "daemon/io/offload_headers.h"
 #include "daemon/io/port_storage.h"
@@ -14,8 +16,8 @@ namespace suvi {
 // offload does. It joins only frames that cutting the result would restore exactly, and whose
 // checksums are correct, because the kernel trusts the result. A TCP run is always in one write. It
 // never waits for a frame, and writes in order, so that the frames after a failed write stay with
-// the caller. The rest of a packet run outlives the process; if the device refuses it, it is
-// counted as unread.
+// the caller. The rest of a packet run outlives the process. If the device refuses it, it is kept
+// only in memory until the device takes frames again, and so counts as unread.
 class FrameCoalescer {
  public:
   // Writes a VirtioHeader and one frame, from the pieces. Returns false if it could not.
@@ -25,6 +27,10 @@ class FrameCoalescer {
 
   // As SwitchOutput::WriteFrames. It keeps its progress in the storage's ProcessCommits.
   size_t WriteFrames(std::span<const iovec> frames, const Writer& write);
+  // The rest of a run that the device has refused. WriteFrames writes it first.
+  [[nodiscard]] bool has_kept_frames() const { return !kept_frames_.empty(); }
+  void WriteKeptFrames(const Writer& write);
+  void ReaddressKeptFrames(const MacAddress& old_address, const MacAddress& new_address);
   // Whether the previous process was killed in a write to this port, whose frames are in doubt.
   [[nodiscard]] bool HasInterruptedWrite() const;
   // Decides that write by the device's rx_packets, and finishes its packet run. It stays in doubt
@@ -65,6 +71,7 @@ class FrameCoalescer {
 
   PortStorage storage_;
   std::span<const iovec> frames_;
+  std::deque<std::vector<uint8_t>> kept_frames_;
   // The next call then joins nothing, because a kernel may refuse a GSO header every time.
   bool has_join_failed_ = false;
 };

@@ -307,7 +307,11 @@ void TapHostPort::HandleDeviceChanges(TimePoint now) {
     return;
   }
   const bool has_changed = std::exchange(changes_.has_changed, false);
-  if (has_changed && monitor_->watch.UpdateAddress()) BeginConnection(now);
+  const MacAddress old_address = monitor_->watch.address();
+  if (has_changed && monitor_->watch.UpdateAddress()) {
+    BeginConnection(now);
+    output_.ReaddressKeptFrames(old_address, monitor_->watch.address());
+  }
   needs_drop_check_ |= has_changed;
   const std::optional<bool> is_forwarding = monitor_->refresher.PollRefresh(has_changed);
   // While another refresh runs, the result can be older than a notification.
@@ -331,6 +335,10 @@ void TapHostPort::BeginBatch(TimePoint now) {
     if (std::exchange(is_interface_down_, false)) BeginConnection(now);
   }
   HandleDeviceChanges(now);
+  if (output_.has_kept_frames() && !is_output_blocked_) {
+    output_.WriteKeptFrames([this](std::span<const iovec> pieces) { return WriteDevice(pieces); });
+    is_output_blocked_ = output_.has_kept_frames();
+  }
   // Before the first batch, the last sign of a running switch is the newest recovered frame.
   const Duration gap = now - std::max(batch_time_, input_->last_push_time());
   if (gap > 2 * config_.probe_period()) input_->HandleStall(gap);
@@ -406,21 +414,26 @@ std::optional<Bytes> TapHostPort::ReadFrame(ClassSet /*readable_classes*/) {
   return frame;
 }
 
+bool TapHostPort::WriteDevice(std::span<const iovec> pieces) {
+  if (!is_connected()) return false;
+  if (writev(device_->queues[0].get(), pieces.data(), static_cast<int>(pieces.size())) >= 0) {
+    return true;
+  }
+  // POLLOUT reports that the interface is up again.
+  is_interface_down_ = errno == EIO;
+  return false;
+}
+
 size_t TapHostPort::WriteFrames(std::span<const iovec> frames) {
   // The bridge may have stopped forwarding since the poll.
   if (monitor_) ReadDeviceChanges();
   size_t write_count = 0;
   const size_t frame_count = output_.WriteFrames(frames, [&](std::span<const iovec> pieces) {
-    if (!is_connected()) return false;
-    if (writev(device_->queues[0].get(), pieces.data(), static_cast<int>(pieces.size())) >= 0) {
-      ++write_count;
-      return true;
-    }
-    // POLLOUT reports that the interface is up again.
-    is_interface_down_ = errno == EIO;
-    return false;
+    const bool is_written = WriteDevice(pieces);
+    write_count += is_written ? 1 : 0;
+    return is_written;
   });
-  is_output_blocked_ = frame_count < frames.size();
+  is_output_blocked_ = frame_count < frames.size() || output_.has_kept_frames();
   if (frame_count == 0) return 0;
   const size_t packet_count = CountPrefixedPackets(frames.first(frame_count));
   // The kernel counts a write to a former address as one frame, however many it joins.

@@ -84,6 +84,8 @@ class TapHostPort final : public HostPortIo {
   void ReadDeviceChanges();
   void HandleDeviceChanges(TimePoint now);
   void ReadDevice();
+  // A FrameCoalescer::Writer.
+  bool WriteDevice(std::span<const iovec> pieces);
   // True if the device's queues may have frames. Only ReadFrame moves them to the port.
   [[nodiscard]] bool HasDeviceInput() const;
   [[nodiscard]] bool HasInput() const { return HasDeviceInput() || !input_->empty(); }

@@ -508,6 +508,29 @@ TEST_F(PortKillTest, RestOfARunThatATapDeviceRefusesIsCounted) {
   EXPECT_EQ(storage_.counters.unread.Get(), 3);
 }
 
+TEST_F(PortKillTest, RestOfARunThatATapDeviceRefusesPrecedesItsLaterFrames) {
+  Frame first_run = BuildPrefixedPacketRun(0, 5);
+  Frame second_run = BuildPrefixedPacketRun(5, 2);
+  const std::vector<iovec> frames = {{first_run.data(), first_run.size()},
+                                     {second_run.data(), second_run.size()}};
+  std::vector<uint16_t> ids;
+  size_t max_count = 2;
+  const FrameCoalescer::Writer write = [&](std::span<const iovec> pieces) {
+    if (ids.size() == max_count) return false;
+    ids.push_back(LoadInteger<uint16_t>(static_cast<const uint8_t*>(pieces[1].iov_base) +
+                                        kEthernetHeaderSize + kIpv4IdOffset));
+    return true;
+  };
+  FrameCoalescer output(storage_);
+  EXPECT_EQ(output.WriteFrames(frames, write), 1);
+  max_count = 4;
+  EXPECT_EQ(output.WriteFrames(std::span(frames).last(1), write), 0);
+  max_count = SIZE_MAX;
+  EXPECT_EQ(output.WriteFrames(std::span(frames).last(1), write), 1);
+  EXPECT_EQ(ids, std::vector<uint16_t>({0, 1, 2, 3, 4, 5, 6}));
+  EXPECT_EQ(storage_.port_commits().tap_write_count.Get(), ids.size());
+}
+
 TEST_F(PortKillTest, StreamPortReturnsEachPacketOfItsRunsOnce) {
   HostIoState state = Connect();
   std::string unsent;
