@@ -45,6 +45,8 @@ A takeover marks the previous owner's record as replaced, in the commit that wri
 
 A takeover by a new owner now needs one free record, and waits while the custody memory has none.
 
+**No bound on replaced windows** was found that keeps "never twice". Forgetting the oldest lets that owner repeat packets if it returns, and a paused machine can return at any time. A forgotten owner also looks like a new one, so it cannot be refused. The cost stays 32 bytes for each channel and wipe, until the egress ToR loses its own state.
+
 At first a channel kept four replaced windows, so an instance that returned after five other incarnations could still repeat a packet. No window may be forgotten unless its owner is known to be dead, or learns of it:
 
 | Option | Result |
