@@ -36,7 +36,7 @@ A model's independent client, rerun with kernel hosts that send fragments in fou
 
 ## The timeout
 An incomplete datagram holds only its own source's packets in other classes, from the 41st fragment on. The egress cannot tell a late fragment from one that will never come, but the ingress ToR can. The held channel keeps requesting
-acknowledgments, and each request has a bit for each class and host (modulo 8) with fragments in custody. While the bit is set, the wait lasts up to `hold_timeout`. Otherwise it ends after 500 ms, but 100 to 250 probe periods.
+acknowledgments, and each request has a bit for each class and host with fragments in custody or in its port. While the bit is set, the wait lasts up to `hold_timeout`. It ends at the first request without the bit after 500 ms, but 100 to 250 probe periods.
 
 A model's review found the need for that: with only the timeout, a bulk fragment that the fabric delayed by 1 s lost its datagram, which the first remedy had not. Waiting ten times as long while the channel delivers other packets covered only
 a moving backlog, and made a lone fragment in a busy channel stall for that long, so it was removed.
@@ -50,9 +50,49 @@ The campaign's lone fragments showed four wrong guesses:
 | A rack without a trusted route is in an outage | Slow machines have suspect routes most of the time. A recent record from the rack now counts too |
 | Held packets need no MAC address yet | A reconnected host that ignores ARP then waited for both timeouts in turn, in either order |
 
-**Limits:** the receiver still discards a datagram that the host itself spreads: within a class, or by pausing within it for longer than the timeout beside 64 fragments of another class. The bit is ignored while the awaited channel has held
-packets too. A restarted ingress ToR sends nothing new in such a channel, so two hosts of a rack can wait for each other, and only the timeout ends that, at the cost of a datagram. **Wrong guess:** that only a full buffer stops a channel.
-With that rule, 3 of 2,000 seeds of `apply` hung until `hold_timeout`.
+## Two hosts that wait for each other
+The gate holds one source, but a rack's hosts share their channels. So the packets that it holds of one host can stop the fragment that it awaits of another, and the reverse. The first rule against that hang ignored the bit while the awaited channel had held
+packets, so only the timeout ended it, at the cost of a datagram. That seemed rare: one run in 45 had lost one. With two hosts, datagrams of up to 60 KB and faults of up to 0.8 s, 16 of 20 runs did.
+
+None of these designs was built:
+
+| Design | Objection |
+|---|---|
+| No gate; the ingress sends at most 60 fragments of other classes while a datagram is unresolved | It cannot hang. But training then moves 60 fragments in each round trip of bulk, which has 2% of a full link |
+| Only one host of a rack has several classes in flight to a destination | The other hosts' training waits for their bulk |
+| A datagram opens only once it is complete at the egress, or in the one class of its rack that has a token | Lone fragments would queue for the token, and a restart of the egress makes complete datagrams incomplete |
+| A stopped channel is sealed, and its packets return to the ingress queue, as in a recall | It ends any stop, whatever its cause. But a seal needs a report of the whole window, and held packets make that too long |
+
+**Chosen:** the awaited fragment always arrives, so the wait needs no exception. **Wrong guess:** that only a full buffer stops a channel, and later that only a restart does too. There were seven ways:
+
+| A held packet keeps `base`, and so | Remedy |
+|---|---|
+| A restarted ingress sends nothing new, since its sequences go on a whole window higher | A complete report that answers the new process shows the highest used sequence, and the channel goes on there |
+| The grant fills, or the sequence window (two ways) | After a report without news, a port with a queued fragment and no sent packet sends one packet beyond both |
+| A lost packet lies more than a grant above `base`, and is not resent | That distance counts from the oldest packet that has not arrived |
+| Held and resolved packets alternate, and fill the 256 runs of a report | Reports cover the window in turns. The part before says "received" for both |
+| The egress buffer fills | A channel whose packets are all held may put its next one into a reserve of 1,024 |
+| After a restart of the egress, the oldest packet is resent and held again before a report has described the others, which then count as received for good | A report without news checks all. Only the property test found this one |
+
+All apply only to a channel with an unresolved fragment, so other traffic is unchanged. The bit was wrong in four more ways:
+
+| Defect | Remedy |
+|---|---|
+| Other hosts kept the held channel busy, so it sent no request | It asks every 10 periods while its oldest packet waits |
+| The requests were lost, and the timeout ran on an old one | Only a request after the timeout ends the wait. **Wrong guess:** that one always comes. In one campaign seed the ingress had given the held packets up, so the egress now polls a silent channel, and needs no request from a wiped ToR |
+| Every eighth host had the same bits, and a host's own held packets set them. Without the old exception, lone fragments would wait for `hold_timeout` | A request names its group of eight in `sequence`. A lane with held packets needs no bit. If the ToRs disagree on an address's host, its group is omitted, which counts as no bit after ten rounds; after one, 4 of 1,200 seeds lost a datagram |
+| After a kill, the rest of a datagram waited in the TAP port behind higher classes, and so was not in custody, while the outage had used most of the timeout | The driver tells which classes have a fragment in the port. Only real kernels showed this: 2 of 26 runs, and 5 of 12 with kills alone |
+
+| Check | Before | After |
+|---|---|---|
+| `FragmentRackTest`'s random scenarios: 2 to 10 hosts, outages of classes, loss, restarts of both ToRs, `egress_buffer` from 32. Simulated | 120 of 120 seeds failed | 0 of 1,200 |
+| `test_fragment_faults.py`, 12 s each, kernel hosts | 16 of 20 runs failed; the seven that were read had 2 to 5 reassembly failures | 0 of 40 |
+
+**Limits:** the receiver still discards a datagram that the host itself spreads: within a class, or by pausing within it for longer than the timeout beside 64 fragments of another class. Three constructions were not seen in any run. A port that uses the
+addresses of two owners counts as one sender at the ingress, and as two at the gate. A flow can have two datagrams open in two classes on two connections, and the ingress then orders them. The reserve is finite.
+
+**The lone fragment stays.** The wait for it is the wait for a paused host, and until that host goes on nothing tells them apart. About one campaign seed in 1,000 to 10,000 is late for it: 50982, 77000554, 77001044, 95016261, 95018194, 95026802 and 78000959; of `slow-checks`, 3 in 1,000.
+Counting the timeout from the datagram's latest fragment, instead of from the first held packet, would spare only waits for old datagrams.
 
 ## Results
 Real processes, 20 Mbit/s links, 6 s, a kernel as the receiver; one run each. The flows offer 30 Mbit/s each, in datagrams of 8 KB unless stated.

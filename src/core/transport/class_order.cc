@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 
 #include "core/transport/fragment_flow_table.h"
+#include "core/transport/sender_queue.h"
 
 namespace suvi {
 namespace {
@@ -24,8 +25,8 @@ bool IsOrphan(const Packet& packet) {
   return packet.is_fragment && packet.flow_hash == kOrphanFlowHash;
 }
 
-size_t GetBitIndex(const Packet& fragment) {
-  return std::countr_zero(GetFragmentBit(fragment.sender, fragment.traffic_class));
+std::pair<Ipv4Address, TrafficClass> GetCountKey(const Packet& fragment) {
+  return {GetSourceAddress(fragment.ip_packet()).ipv4(), fragment.traffic_class};
 }
 
 // Visits the keys of the sets that `packet` belongs to.
@@ -81,16 +82,17 @@ bool ClassOrder::TryActivate(Packet* packet) {
   return false;
 }
 
-uint32_t ClassOrder::GetFragmentBits() const {
-  uint32_t bits = 0;
-  for (size_t index = 0; index < fragment_counts_.size(); ++index) {
-    if (fragment_counts_[index] > 0) bits |= uint32_t{1} << index;
+std::map<uint32_t, uint32_t> ClassOrder::GetFragmentBits(const AddressPlan& addresses) const {
+  std::map<uint32_t, uint32_t> bits;
+  for (const auto& [key, count] : fragment_counts_) {
+    const HostIndex source = FindSender(addresses, IpAddress(key.first));
+    bits[GetFragmentGroup(source)] |= GetFragmentBit(source, key.second);
   }
   return bits;
 }
 
 void ClassOrder::Activate(const Packet& packet) {
-  if (packet.is_fragment) ++fragment_counts_[GetBitIndex(packet)];
+  if (packet.is_ipv4_fragment()) ++fragment_counts_[GetCountKey(packet)];
   ForEachOwnKey(packet, [&](uint64_t key) {
     Entry& entry = entries_[key];
     ++entry.active_counts[packet.traffic_class];
@@ -99,7 +101,9 @@ void ClassOrder::Activate(const Packet& packet) {
 }
 
 void ClassOrder::Deactivate(const Packet& packet) {
-  if (packet.is_fragment) --fragment_counts_[GetBitIndex(packet)];
+  if (packet.is_ipv4_fragment() && --fragment_counts_.at(GetCountKey(packet)) == 0) {
+    fragment_counts_.erase(GetCountKey(packet));
+  }
   ForEachOwnKey(packet, [&](uint64_t key) {
     Entry& entry = entries_.at(key);
     if (--entry.active_counts[packet.traffic_class] > 0) return;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <unordered_map>
 
+#include "core/config/address_plan.h"
 #include "core/runtime/packet.h"
 
 namespace suvi {
@@ -34,8 +36,8 @@ class ClassOrder {
   // For an active packet that leaves its channel.
   void Deactivate(const Packet& packet);
 
-  // The GetFragmentBit of each active fragment.
-  [[nodiscard]] uint32_t GetFragmentBits() const;
+  // The GetFragmentBit of each active IPv4 fragment, by GetFragmentGroup.
+  [[nodiscard]] std::map<uint32_t, uint32_t> GetFragmentBits(const AddressPlan& addresses) const;
 
   // Whether TakeReadyPackets may return any.
   [[nodiscard]] bool has_changed() const { return has_changed_; }
@@ -74,8 +76,8 @@ class ClassOrder {
   void RemoveWaitingCount(const Packet& packet);
 
   std::unordered_map<uint64_t, Entry> entries_;
-  // The active fragments, by the index of their GetFragmentBit.
-  std::array<uint32_t, 32> fragment_counts_{};
+  // The active IPv4 fragments, by source address and class.
+  std::map<std::pair<Ipv4Address, TrafficClass>, uint32_t> fragment_counts_;
   // In the order of their acceptance.
   PacketQueue waiting_;
   bool has_changed_ = false;

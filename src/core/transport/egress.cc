@@ -11,6 +11,8 @@ constexpr uint32_t kChangesPerAck = 8;
 constexpr Duration kMaxLag = std::chrono::seconds(60);
 // Space in the delivery log is reserved for this many packets at a time.
 constexpr size_t kLogReserveCount = 64;
+// Longer than the intervals between the requests of a channel that waits.
+constexpr int kSilentChannelPeriods = 50;
 // The bytes in use while a channel or a port has few packets.
 constexpr size_t kActiveChannelFootprint = 4 * kCacheLineSize;
 
@@ -99,10 +101,12 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
     DiscardHeld(key, active.window.AdvanceBase(header.base));
   }
   if (header.is_ack_request) {
-    if (const auto& gate = ports_[key.port].gate) {
-      gate->RecordFragmentBits(key.source_rack, header.flow_hash);
+    if (header.is_recall) {
+      SealChannel(active, header);
+    } else if (const auto& gate = ports_[key.port].gate) {
+      gate->RecordFragmentBits(key.source_rack, key.traffic_class, header.sequence - header.base,
+                               header.flow_hash);
     }
-    if (header.is_recall) SealChannel(active, header);
     ScheduleAck(active, context_.now);
   } else {
     HandleCopy(active, *data, storage);
@@ -232,6 +236,19 @@ bool Egress::ReserveLogSpace() {
   return true;
 }
 
+// Copies that wait for others may fill the buffer, so it admits one packet of each channel that is
+// ready. That can be the one for which the gate waits.
+bool Egress::TryAdmit(const ActiveChannel& active, bool is_ready) {
+  const size_t packet_count = GetBuffer(active.key).packet_count;
+  if (packet_count < context_.limits.egress_buffer) return true;
+  if (!is_ready || active.channel->queued_count == 0) return is_ready;
+  const bool uses_reserve =
+      packet_count < context_.limits.egress_buffer + SwitchLimits::kGateReserve &&
+      active.channel->queued_count == CountGatePackets(active.key).entry_count;
+  ports_[active.key.port].has_used_reserve |= uses_reserve;
+  return uses_reserve;
+}
+
 void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage) {
   const DataHeader& header = data.header;
   auto& discarded = context_.counters.discarded;
@@ -242,10 +259,8 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* s
   const bool is_ready =
       active.window.IsReady(header.sequence, header.predecessor, header.is_fragment) ||
       context_.config.settings.unsafe_disable_ordering;
-  // Held copies may fill the buffer, so it always admits one packet of each channel that is ready.
-  const bool is_buffer_full = GetBuffer(active.key).packet_count >= context_.limits.egress_buffer &&
-                              !(is_ready && active.channel->queued_count == 0);
-  if (is_buffer_full || (header.sequence != active.window.cumulative() && !ReserveLogSpace())) {
+  if (!TryAdmit(active, is_ready) ||
+      (header.sequence != active.window.cumulative() && !ReserveLogSpace())) {
     return discarded[DiscardReason::kEgressFull].Add(header.packet_count);
   }
 
@@ -466,12 +481,10 @@ uint32_t Egress::GetGrant(EgressChannelKey key) {
   const size_t total = context_.limits.egress_grant;
   const size_t grant =
       std::max(total / buffer.active_channel_count, total - std::min(total, buffer.packet_count));
-  // Two hosts of a rack could each fill the grant of the class that the other's datagram needs.
-  const FragmentGate* gate = ports_[key.port].gate.get();
-  return gate == nullptr
-             ? grant
-             : grant + std::min(gate->CountHeldPackets(key.source_rack, key.traffic_class),
-                                context_.limits.egress_buffer / 2);
+  // What the gate holds of one source leaves the grant to the others, while there is room.
+  const size_t room =
+      context_.limits.egress_buffer - std::min(buffer.packet_count, context_.limits.egress_buffer);
+  return grant + std::min(CountGatePackets(key).packet_count, room);
 }
 
 void Egress::SendReport(ActiveChannel& active) {
@@ -499,7 +512,10 @@ void Egress::SendReport(ActiveChannel& active) {
         (std::exchange(active.queue_delay_sum, 0) + ack.arrival_count / 2) / ack.arrival_count;
   }
   ack.echoed_timestamp = active.newest_timestamp;
-  active.window.FillReport(ack);
+  const uint64_t begin =
+      !ack.is_sealed && CountGatePackets(active.key).entry_count > 0 ? active.report_begin : 0;
+  const uint64_t end = active.window.FillReport(ack, begin);
+  active.report_begin = end > begin ? end : 0;
   active.change_count = 0;
   active.ack_time = kNever;
   SendAck(active.key.source_rack, ack);
@@ -512,7 +528,28 @@ void Egress::SendAck(RackId destination, const Ack& ack) {
   router_.SendControl(packet);
 }
 
+// Only a request ends a wait of the gate, and a ToR that no longer has the held packets sends none.
+void Egress::PollSilentChannels(HostPortIndex port) {
+  FragmentGate& gate = *ports_[port].gate;
+  for (const auto& [rack, traffic_class] : gate.ListHeldChannels()) {
+    const Channel& channel = GetChannel({rack, port, traffic_class});
+    const Incarnation advertised =
+        rack < context_.config.addresses.rack_count() ? router_.GetIncarnation(rack) : 0;
+    if (channel.active != nullptr &&
+        (advertised == 0 || context_.now - channel.active->arrival_time <
+                                kSilentChannelPeriods * context_.limits.probe_period)) {
+      continue;
+    }
+    if (channel.active != nullptr && advertised == channel.owner) {
+      ScheduleAck(*channel.active, context_.now);
+    } else {
+      gate.RecordFragmentBits(rack, traffic_class, /*group=*/0, /*bits=*/0);
+    }
+  }
+}
+
 void Egress::AdvanceGate(HostPortIndex port) {
+  PollSilentChannels(port);
   const auto is_rack_alive = [&](RackId rack, TimePoint time) {
     bool is_alive = rack == context_.config.id || (rack < context_.config.addresses.rack_count() &&
                                                    IsRouteUsable(router_.GetRouteStatus(rack)));

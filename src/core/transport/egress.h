@@ -71,6 +71,10 @@ class Egress {
   [[nodiscard]] size_t GetPacketCount(HostPortIndex port) const {
     return ports_[port].packet_count;
   }
+  // Whether the port has ever used SwitchLimits::kGateReserve.
+  [[nodiscard]] bool HasUsedReserve(HostPortIndex port) const {
+    return ports_[port].has_used_reserve;
+  }
   // Returns the next packet for the host, or null. Packets must be written in this order.
   Packet* PopPacket(HostPortIndex port);
   // Frees a packet from PopPacket, and returns true, if its ingress ToR has given it up.
@@ -140,6 +144,8 @@ class Egress {
     TimePoint arrival_time;
     // The ready_time of the latest released packet, which those after it may have waited for.
     TimePoint release_time;
+    // Held packets keep the start of the window, so their channel's reports cover it in turns.
+    uint64_t report_begin = 0;
     Resequencer window;
   };
 
@@ -162,6 +168,7 @@ class Egress {
 
     bool is_connected = false;
     bool is_blocked = false;
+    bool has_used_reserve = false;
     // Those whose queue has packets.
     ClassSet waiting_classes = 0;
     uint32_t progress_count = 0;
@@ -199,12 +206,19 @@ class Egress {
   void SealChannel(ActiveChannel& active, const DataHeader& recall);
   void UnsealChannel(ActiveChannel& active, uint64_t base);
   void MeasureLag(ActiveChannel& active, const DataHeader& header);
+  [[nodiscard]] FragmentGate::HeldCounts CountGatePackets(EgressChannelKey key) const {
+    const FragmentGate* gate = ports_[key.port].gate.get();
+    return gate != nullptr ? gate->CountHeldPackets(key.source_rack, key.traffic_class)
+                           : FragmentGate::HeldCounts();
+  }
+  bool TryAdmit(const ActiveChannel& active, bool is_ready);
   void HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage);
   void Enqueue(ActiveChannel& active, Packet* packet);
   void ReleaseReadyPackets(ActiveChannel& active);
   void PushPacket(EgressChannelKey key, const Channel& channel, Packet* packet);
   // Returns null if no packet may leave the queues.
   Packet* PopScheduledPacket(HostPortIndex port);
+  void PollSilentChannels(HostPortIndex port);
   void AdvanceGate(HostPortIndex port);
   void UpdateBacklog(ActiveChannel& active, bool is_backlog);
   void DiscardHeld(EgressChannelKey key, PacketQueue packets);

@@ -20,6 +20,7 @@ class FairQueue {
 
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] size_t size() const { return size_; }
+  [[nodiscard]] bool has_fragment() const { return !behind_fragment_.empty(); }
 
   void Push(Packet* packet) {
     ++size_;

@@ -12,6 +12,8 @@ constexpr Duration kTimeout = std::chrono::milliseconds(500);
 // The first covers the turn of a class with a minimum share on slow links, whose periods are long.
 constexpr int kMinTimeoutPeriods = 100;
 constexpr int kMaxTimeoutPeriods = 250;
+// So many rounds of requests must omit a source, which loss alone does not explain.
+constexpr int kMinUndescribedCount = 10;
 
 // The ingress ToR must not give up the packets that wait.
 Duration GetTimeout(const SwitchLimits& limits) {
@@ -21,7 +23,7 @@ Duration GetTimeout(const SwitchLimits& limits) {
 }
 
 // Linux has no such distance for IPv6, whose identifications have 32 bits.
-bool IsCounted(const Packet& packet) { return packet.is_fragment && !IsIpv6(packet.ip_packet()); }
+bool IsCounted(const Packet& packet) { return packet.is_ipv4_fragment(); }
 
 }  // namespace
 
@@ -34,10 +36,7 @@ FragmentGate::FragmentGate(SwitchContext& context, HostPortIndex port)
 
 bool FragmentGate::Source::CanPass(const Packet& packet) const {
   if (!IsCounted(packet) || open_datagrams.empty()) return true;
-  const OpenDatagram& oldest = open_datagrams.front();
-  if (fragment_count - oldest.position >= kMaxOvertakingCount) {
-    return oldest.traffic_class == packet.traffic_class;
-  }
+  if (IsOvertaken()) return open_datagrams.front().traffic_class == packet.traffic_class;
   // Two sockets can use one identification in turn, and the receiver would mix their datagrams.
   const auto fragment = IpPacket::Parse(Bytes(packet.ip_packet(), packet.ip_size));
   if (!fragment || fragment->is_later_fragment()) return true;
@@ -129,13 +128,26 @@ void FragmentGate::FinishFragment(const Packet& fragment) {
   if (unwritten_count > 0 && --unwritten_count == 0) StoreUnfinishedClasses(entry->second);
 }
 
-size_t FragmentGate::CountHeldPackets(RackId rack, TrafficClass traffic_class) const {
-  size_t count = 0;
+FragmentGate::HeldCounts FragmentGate::CountHeldPackets(RackId rack,
+                                                        TrafficClass traffic_class) const {
+  HeldCounts counts;
   for (auto entry = sources_.lower_bound({rack, 0});
        entry != sources_.end() && entry->first.first == rack; ++entry) {
-    count += entry->second.lanes[traffic_class].held_count;
+    counts.entry_count += entry->second.lanes[traffic_class].held_packets.size();
+    counts.packet_count += entry->second.lanes[traffic_class].held_count;
   }
-  return count;
+  return counts;
+}
+
+std::set<std::pair<RackId, TrafficClass>> FragmentGate::ListHeldChannels() const {
+  std::set<std::pair<RackId, TrafficClass>> channels;
+  for (const Source* source : holding_sources_) {
+    for (const Lane& lane : source->lanes) {
+      if (const Packet* packet = lane.held_packets.front())
+        channels.emplace(packet->source_rack, packet->traffic_class);
+    }
+  }
+  return channels;
 }
 
 ClassSet FragmentGate::GetReadyClasses() const {
@@ -161,16 +173,26 @@ Packet* FragmentGate::PopPacket(TrafficClass traffic_class) {
   return packet;
 }
 
-void FragmentGate::RecordFragmentBits(RackId rack, uint32_t bits) {
+void FragmentGate::RecordFragmentBits(RackId rack, TrafficClass request_class, uint64_t group,
+                                      uint32_t bits) {
+  const Duration timeout = GetTimeout(context_.limits);
   for (auto entry = sources_.lower_bound({rack, 0});
        entry != sources_.end() && entry->first.first == rack; ++entry) {
+    const HostIndex source = entry->first.second;
+    if (entry->second.lanes[request_class].held_packets.empty()) continue;
+    const bool is_described = bits == 0 || GetFragmentGroup(source) == group;
     for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
-      uint32_t source_bits = GetFragmentBit(entry->first.second, index);
-      // Any port can have sent from an address that no host owns.
-      if (entry->first.second == context_.config.addresses.host_count()) {
-        for (HostIndex host = 0; host < 8; ++host) source_bits |= GetFragmentBit(host, index);
+      Timers& timers = entry->second.lanes[index].timers;
+      const Duration gap = timers.held_time - std::exchange(timers.request_time, timers.held_time);
+      if (is_described) {
+        timers.undescribed_time = {};
+        timers.is_abandoned =
+            (bits & GetFragmentBit(source, index)) == 0 && timers.held_time >= timeout;
+      } else {
+        // While a prefix moves, the two ToRs can give an address to hosts of different groups.
+        timers.undescribed_time += std::min(gap, timeout / kMinUndescribedCount);
+        timers.is_abandoned |= timers.undescribed_time >= timeout;
       }
-      entry->second.lanes[index].timers.has_fragment_in_custody = (bits & source_bits) != 0;
     }
   }
 }
@@ -200,12 +222,14 @@ void FragmentGate::AdvanceTimers(SourceKey key, Source& source, const PortView& 
     Timers& timers = lane.timers;
     (is_alive ? timers.alive_time : timers.outage_time) += elapsed_time;
     if (is_alive && source.has_held_packets()) timers.held_time += elapsed_time;
-    // Held packets can stop their channel, as after a restart of its ingress ToR, which sends
-    // nothing new until they are resolved. Two hosts of a rack could then wait for each other.
-    const bool is_expected =
-        timers.has_fragment_in_custody && CountHeldPackets(key.first, index) == 0;
-    if ((is_expected || timers.held_time < GetTimeout(limits)) &&
-        timers.alive_time < limits.give_up_timeout && timers.outage_time < limits.give_up_timeout) {
+    // A lane with held packets has its next fragment here, unless that waits for an identification,
+    // as two lanes could for each other.
+    const bool is_abandoned = lane.held_packets.empty()
+                                  ? timers.is_abandoned
+                                  : !source.IsOvertaken() && !source.IsReady(index) &&
+                                        timers.held_time >= GetTimeout(limits);
+    if (!is_abandoned && timers.alive_time < limits.give_up_timeout &&
+        timers.outage_time < limits.give_up_timeout) {
       continue;
     }
     if (view.has_queued_fragment(key.first, key.second, index)) {

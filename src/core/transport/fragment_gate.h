@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "core/runtime/switch_context.h"
@@ -19,8 +20,8 @@ namespace suvi {
 // datagram, only that datagram's class passes. A fragment of another class is held, with the later
 // packets of its source and class. So is a datagram with the identification of an open one.
 // No datagram waits to be complete, since its fragments need not fit a buffer or a grant together.
-// The wait lasts while the ingress ToR's requests say that it has a fragment of that class, and
-// otherwise times out.
+// The wait ends once, after a timeout, a request of the ingress ToR says that it has no fragment of
+// that class. Any that it has will arrive; see ingress_fragments.cc.
 //
 // A source's class is *unfinished* while it has an open datagram, or a fragment that has passed and
 // is not written. That is stored, and the next process waits for a fragment of each such class.
@@ -36,6 +37,12 @@ class FragmentGate {
     std::function<bool(RackId, HostIndex sender, TrafficClass)> has_queued_fragment;
   };
 
+  struct HeldCounts {
+    // The first counts a run once, like the queues, and the second each of its packets.
+    size_t entry_count = 0;
+    size_t packet_count = 0;
+  };
+
   FragmentGate(SwitchContext& context, HostPortIndex port);
 
   // For each packet that leaves the port's queues. Returns false, and keeps it, if it must wait.
@@ -49,9 +56,11 @@ class FragmentGate {
   Packet* PopPacket(TrafficClass traffic_class);
   // For each fragment that has left the gate, once it is written or discarded.
   void FinishFragment(const Packet& fragment);
-  [[nodiscard]] size_t CountHeldPackets(RackId rack, TrafficClass traffic_class) const;
-  // For each request from `rack`, with its GetFragmentBit values.
-  void RecordFragmentBits(RackId rack, uint32_t bits);
+  [[nodiscard]] HeldCounts CountHeldPackets(RackId rack, TrafficClass traffic_class) const;
+  [[nodiscard]] std::set<std::pair<RackId, TrafficClass>> ListHeldChannels() const;
+  // For each request from `rack`, with the GetFragmentBit values of `group`. It describes the
+  // sources that have held packets in its class.
+  void RecordFragmentBits(RackId rack, TrafficClass request_class, uint64_t group, uint32_t bits);
   // Forgets the sources in `rack`, and appends their held packets to `packets`.
   void RemoveRack(RackId rack, PacketQueue& packets);
   // Do not call it while the host is blocked. The timeout is longer while a rack is not alive.
@@ -83,8 +92,11 @@ class FragmentGate {
     Duration outage_time{};
     // The part of alive_time in which its source had held packets.
     Duration held_time{};
-    // The latest request has said that the ingress ToR holds a fragment of the lane.
-    bool has_fragment_in_custody = false;
+    // held_time at the latest request, and how long requests have come only for other groups.
+    Duration request_time{};
+    Duration undescribed_time{};
+    // After the timeout, a request has said that the ingress ToR holds no fragment of the lane.
+    bool is_abandoned = false;
   };
 
   // One class of a source.
@@ -98,6 +110,11 @@ class FragmentGate {
   };
 
   struct Source {
+    // Only the class of the oldest open datagram may pass.
+    [[nodiscard]] bool IsOvertaken() const {
+      return !open_datagrams.empty() &&
+             fragment_count - open_datagrams.front().position >= kMaxOvertakingCount;
+    }
     [[nodiscard]] bool CanPass(const Packet& packet) const;
     [[nodiscard]] bool IsReady(TrafficClass traffic_class) const {
       const PacketQueue& packets = lanes[traffic_class].held_packets;

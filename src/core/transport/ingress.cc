@@ -177,6 +177,9 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
     if (ack.is_sealed || identity.is_recalling) HandleRecallReport(*channel, ack);
     Schedule(*channel);
     if (channel->IsIdle()) idle_keys_.push_back(key);
+  } else if (ack.run_count > 0 && ack.cumulative < first_sequence_) {
+    // The egress ToR still has packets that Restore has given up.
+    RequestAnswer(key);
   }
   SettleChannel(key, ack);
   if (!path.deferred_ports.empty()) ResumeDeferredRequests(source_rack);

@@ -156,8 +156,9 @@ bool IngressChannel::CanSendNewPacket() const {
   if (sent_.empty()) return true;
   // If the egress ToR has restarted, more packets for the old target would be lost too.
   const Incarnation answered = path_.answered_incarnation;
-  return (answered == 0 || answered == identity_.target) && HasGrant() &&
-         identity_.next_sequence - GetBase() < context_.limits.sequence_window;
+  if (answered != 0 && answered != identity_.target) return false;
+  return has_exempt_packet_ ||
+         (HasGrant() && identity_.next_sequence - GetBase() < context_.limits.sequence_window);
 }
 
 TimePoint IngressChannel::GetProbeTime() const {
@@ -206,11 +207,18 @@ void IngressChannel::SetTarget(Incarnation target) {
   give_up_timer_.Reset(context_.now);
 }
 
+Packet* IngressChannel::PopNewPacket() {
+  const bool is_exempt = std::exchange(has_exempt_packet_, false);
+  if (NeedsAnswer()) return queue_.ExtractPacketsQueuedBy(path_.answer_deadline, 1).front();
+  if (is_exempt && queue_.HasFragmentFrom(GetSender(exempt_port_)))
+    return queue_.PopPacketFrom(GetSender(exempt_port_));
+  return queue_.Pop();
+}
+
 void IngressChannel::SendNewPacket() {
   has_unused_answer_ = false;
   UpdateTarget(GetAdvertisedIncarnation());
-  Packet* packet = NeedsAnswer() ? queue_.ExtractPacketsQueuedBy(path_.answer_deadline, 1).front()
-                                 : queue_.Pop();
+  Packet* packet = PopNewPacket();
   newest_accept_time_ = std::max(newest_accept_time_, packet->queue_time);
   const TimePoint arrival_time = std::max(packet->queue_time, packet->ready_time);
   context_.waits.ReportIngressWait(WaitKind::kSourceLink, *packet, packet->queue_time,
@@ -310,15 +318,19 @@ void IngressChannel::Transmit(Packet& packet) {
 void IngressChannel::RequestAck() {
   const Incarnation advertised = router_.GetIncarnation(destination_.rack);
   if (advertised == 0) return;
-  last_send_time_ = context_.now;
+  last_send_time_ = last_request_time_ = context_.now;
   is_request_deferred_ = false;
   UpdateTarget(advertised);
-  Packet* request = context_.pool.Allocate(Packet::kHeadroom + kMaxVisitedSize);
   DataHeader header = MakeHeader();
   header.is_ack_request = true;
-  if (class_order_ != nullptr) header.flow_hash = class_order_->GetFragmentBits();
   header.is_recall = identity_.is_recalling && !sent_.empty();
-  if (header.is_recall) header.sequence = sent_.back()->sequence;
+  if (!header.is_recall) return SendRequestsWithFragmentBits(header);
+  header.sequence = sent_.back()->sequence;
+  SendRequest(header);
+}
+
+void IngressChannel::SendRequest(const DataHeader& header) {
+  Packet* request = context_.pool.Allocate(Packet::kHeadroom + kMaxVisitedSize);
   request->SetOutputWithHeader(PrependDataHeader(destination_.rack, header, request->ip_packet()));
   router_.SendControl(request);
 }

@@ -188,8 +188,17 @@ class IngressChannel {
   }
   // Within the rack there is no link queue to protect, so the window keeps its initial size.
   [[nodiscard]] bool is_remote() const { return destination_.rack != context_.config.id; }
+  // The egress ToR may hold a fragment until another has come; see ingress_fragments.cc.
+  [[nodiscard]] bool has_sent_fragment() const {
+    return last_fragment_ != 0 && last_fragment_ >= GetBase();
+  }
+  [[nodiscard]] HostIndex GetSender(HostPortIndex port) const {
+    return context_.config.addresses.GetHostIndex({context_.config.id, port});
+  }
+  // For a packet of unreceived_.
   [[nodiscard]] bool IsWithinGrant(const Packet& packet) const {
-    return packet.sequence - GetBase() < grant_;
+    const uint64_t begin = has_sent_fragment() ? unreceived_.front()->sequence : GetBase();
+    return packet.sequence - begin < grant_;
   }
   // As RecordRouter::GetIncarnation at the latest Ingress::UpdatePath, without its two cache
   // misses.
@@ -233,10 +242,19 @@ class IngressChannel {
   bool MarkReceivedPackets(const Ack& ack, uint64_t timed_end);
   Duration MeasureRoundTrip(const Packet& packet, const Ack& ack);
   bool ReleaseResolvedPackets(const Ack& ack, uint64_t end);
-  void MarkDiscardedPackets(const Ack& ack, TimePoint echoed_send_time);
+  void MarkDiscardedPackets(const Ack& ack, TimePoint echoed_send_time, bool checks_all);
   void SetSendState(Packet& packet, SendState state);
   void DetectLosses();
   void ShrinkWindow(const Packet& lost_packet);
+
+  void HandleReportWithSentFragments(const Ack& ack, TimePoint echoed_send_time, bool has_news);
+  void CloseSequenceGap(uint64_t reported_end);
+  void ChooseExemptPort();
+  Packet* PopNewPacket();
+  void SendRequest(const DataHeader& header);
+  // By GetFragmentGroup.
+  [[nodiscard]] std::map<uint32_t, uint32_t> GetFragmentBits() const;
+  void SendRequestsWithFragmentBits(DataHeader header);
 
   // Call for each packet that leaves queue_ or sent_ for good.
   void Deactivate(const Packet& packet) {
@@ -284,6 +302,9 @@ class IngressChannel {
   bool has_unused_answer_ = false;
   // The channel is in RackPath::deferred_ports, and has sent nothing since.
   bool is_request_deferred_ = false;
+  // The next packet is that of exempt_port_, and needs no grant. The port stays for its turn.
+  bool has_exempt_packet_ = false;
+  HostPortIndex exempt_port_ = 0;
   uint16_t egress_mtu_ = kMaxHostMtu;
   uint32_t turn_size_ = 0;
   // The limit on sent_, and the grant in the latest report, from which it is scaled.
@@ -302,6 +323,7 @@ class IngressChannel {
   TimePoint newest_accept_time_ = TimePoint::min();
   // Of the latest copy or request.
   TimePoint last_send_time_ = context_.now;
+  TimePoint last_request_time_ = context_.now;
   CongestionWindow window_;
   LossTimer loss_timer_;
   GiveUpTimer give_up_timer_;

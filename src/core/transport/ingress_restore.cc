@@ -21,7 +21,8 @@ void Ingress::Restore(bool is_expired) {
   Custody& custody = *context_.custody;
   // No channel's next sequence is stored. All go on beyond the window of any sent packet, so a
   // channel sends new packets once its old ones are resolved, and its `base` then skips the gap.
-  first_sequence_ = custody.header().sequences.end + kSequenceWindow;
+  // See also IngressChannel::CloseSequenceGap.
+  first_sequence_ = GetRestartSequence(custody);
 
   std::vector<std::pair<PacketRecord, Slot>> packets;
   for (const Slot slot : std::exchange(custody.recovered_contents().packet_slots, {})) {

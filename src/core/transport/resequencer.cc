@@ -115,19 +115,21 @@ std::map<uint64_t, bool> Resequencer::ListReleased() const {
   return released;
 }
 
-void Resequencer::FillReport(Ack& ack) const {
+uint64_t Resequencer::FillReport(Ack& ack, uint64_t exact_begin) const {
   constexpr std::array kReportedStates = {CopyState::kMissing, CopyState::kReceived,
                                           CopyState::kReceived, CopyState::kResolved};
   ack.cumulative = cumulative_;
   ack.run_count = 0;
   for (uint64_t sequence = cumulative_; sequence < end_; ++sequence) {
-    const CopyState state = kReportedStates[static_cast<size_t>(GetEntry(sequence).state)];
+    CopyState state = kReportedStates[static_cast<size_t>(GetEntry(sequence).state)];
+    if (sequence < exact_begin && state == CopyState::kResolved) state = CopyState::kReceived;
     if (ack.run_count == 0 || ack.runs[ack.run_count - 1].state != state) {
-      if (ack.run_count == Ack::kMaxRunCount) return;
+      if (ack.run_count == Ack::kMaxRunCount) return sequence;
       ack.runs[ack.run_count++] = {0, state};
     }
     ++ack.runs[ack.run_count - 1].length;
   }
+  return ack.run_count == Ack::kMaxRunCount ? end_ : 0;
 }
 
 }  // namespace suvi

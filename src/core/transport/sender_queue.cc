@@ -80,6 +80,30 @@ PacketQueue SenderQueue::ExtractPacketsQueuedBy(TimePoint time, size_t max_count
   return packets;
 }
 
+bool SenderQueue::HasFragmentFrom(HostIndex host) {
+  bool has_fragment = false;
+  short_queue_.ForEach(
+      [&](const Packet& packet) { has_fragment |= packet.sender == host && packet.is_fragment; });
+  if (has_fragment || long_queue_ == nullptr) return has_fragment;
+  ClassifyPackets();
+  const Sender* sender = long_queue_->FindLink(host);
+  return sender != nullptr && sender->flows.has_fragment();
+}
+
+Packet* SenderQueue::PopPacketFrom(HostIndex host) {
+  --size_;
+  Packet* previous = nullptr;
+  for (Packet* packet = short_queue_.front(); packet != nullptr; packet = packet->next) {
+    if (packet->sender == host) return short_queue_.RemoveAfter(previous);
+    previous = packet;
+  }
+  ClassifyPackets();
+  Packet* packet = long_queue_->FindLink(host)->flows.Pop();
+  long_queue_->eligible.ExtractIf([](const Sender& sender) { return sender.flows.empty(); });
+  if (size_ == short_queue_.size()) DestroyLongQueue();
+  return packet;
+}
+
 // No sender is eligible.
 void SenderQueue::RefillNextSender() {
   LongQueue& queue = *long_queue_;
@@ -98,8 +122,7 @@ void SenderQueue::DestroyLongQueue() {
   pool_->long_queues_.Destroy(std::exchange(long_queue_, nullptr));
 }
 
-HostIndex FindSender(const AddressPlan& addresses, Bytes ip_packet) {
-  const IpAddress source = GetSourceAddress(ip_packet.data());
+HostIndex FindSender(const AddressPlan& addresses, IpAddress source) {
   // Unlike FindOwner, this order tests a rack's address only once.
   std::optional<HostLocation> host = addresses.FindHost(source);
   if (!host) host = addresses.FindOwner(source);

@@ -65,6 +65,10 @@ class SenderQueue {
   [[nodiscard]] bool HasPacketQueuedBy(TimePoint time) const;
   PacketQueue ExtractPacketsQueuedBy(TimePoint time, size_t max_count);
 
+  [[nodiscard]] bool HasFragmentFrom(HostIndex host);
+  // Returns the host's next packet, out of turn and without credit. It must have one.
+  Packet* PopPacketFrom(HostIndex host);
+
   // For prefetching: the packet that Pop most likely returns next, or null.
   [[nodiscard]] const Packet* PredictNextPacket() const {
     if (!short_queue_.empty() || long_queue_ == nullptr) return short_queue_.front();
@@ -134,8 +138,11 @@ class SenderQueue {
   SenderPool* pool_;
 };
 
-// The host that owns the packet's source address. All other addresses count as one more host, so
+// The host that owns the source address. All other addresses count as one more host, so
 // that forged ones gain no share and the number of senders has a bound.
-HostIndex FindSender(const AddressPlan& addresses, Bytes ip_packet);
+HostIndex FindSender(const AddressPlan& addresses, IpAddress source);
+inline HostIndex FindSender(const AddressPlan& addresses, Bytes ip_packet) {
+  return FindSender(addresses, GetSourceAddress(ip_packet.data()));
+}
 
 }  // namespace suvi

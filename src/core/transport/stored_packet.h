@@ -68,6 +68,11 @@ inline void CommitSequence(Custody& custody, const Packet& packet, Incarnation t
   transaction.Commit();
 }
 
+// It is a whole window above every sequence that any channel has used.
+inline uint64_t GetRestartSequence(Custody& custody) {
+  return custody.header().sequences.end + kSequenceWindow;
+}
+
 // Before a sent packet of `traffic_class` is given up.
 inline void CommitUnsettledClass(Custody& custody, TrafficClass traffic_class) {
   SequenceRecord record = custody.header().sequences;

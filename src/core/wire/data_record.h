@@ -26,8 +26,10 @@ inline constexpr uint8_t kRetransmissionFlag = 0x10;
 // fabric uses as much of it as its paths need; see SwitchLimits::sequence_window.
 inline constexpr uint64_t kSequenceWindow = 1 << 18;
 
-// In a request, `flow_hash` has this bit set if the ingress ToR holds fragments of that host and
-// class for the channel's destination; see FragmentGate. Every eighth host has the same bits.
+// In a request that is no recall, `flow_hash` has the bit of each source and class of which the
+// ingress ToR has fragments for the channel's destination; see FragmentGate. It describes the
+// sources of the group `sequence - base`, or of all groups if it is zero.
+inline uint32_t GetFragmentGroup(HostIndex source) { return source * kTrafficClassCount / 32; }
 inline uint32_t GetFragmentBit(HostIndex source, TrafficClass traffic_class) {
   return uint32_t{1} << (source * kTrafficClassCount + traffic_class) % 32;
 }

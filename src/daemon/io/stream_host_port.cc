@@ -404,6 +404,20 @@ StreamHostPort::Input& StreamHostPort::KeepFragmentOrder(Input& input, ClassSet 
   return input;
 }
 
+// A connection has one open datagram, whatever its destination, and its rest comes next.
+ClassSet StreamHostPort::GetUnreadFragmentClasses(HostIndex /*destination*/) const {
+  ClassSet classes = 0;
+  for (const Input& input : inputs_) {
+    if (!input.buffer.HasFrame()) {
+      if (input.GetUnreadSize() > 0) classes |= GetClassBit(input.frame_class);
+    } else if (const auto next = ParseIpFrame(input.buffer.PeekFrame());
+               next && next->is_later_fragment()) {
+      classes |= GetClassBit(classes_.Classify(*next));
+    }
+  }
+  return classes;
+}
+
 void StreamHostPort::PeekFrames(TimePoint now, const std::function<void(Bytes)>& visit) {
   // Only a connection that no process has read is known to be at the start of a frame.
   const bool is_unread =

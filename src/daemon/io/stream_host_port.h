@@ -57,6 +57,7 @@ class StreamHostPort final : public HostPortIo {
     return !is_connected_ || active_input_->entry_id < connections_.back().entry.id();
   }
   void PeekFrames(TimePoint now, const std::function<void(Bytes)>& visit) override;
+  [[nodiscard]] ClassSet GetUnreadFragmentClasses(HostIndex destination) const override;
   size_t WriteFrames(std::span<const iovec> frames) override;
   bool PollReadProgress(TimePoint now) override;
   [[nodiscard]] bool IsInUse() const override;

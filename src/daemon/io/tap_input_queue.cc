@@ -80,6 +80,17 @@ bool TapInputQueue::HasFrameBefore(uint64_t serial) const {
          });
 }
 
+ClassSet TapInputQueue::GetFragmentClasses(size_t destination) const {
+  ClassSet classes = 0;
+  for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+    if (fragments_.lower_bound({destination, index, 0}) !=
+        fragments_.lower_bound({destination, index, UINT64_MAX})) {
+      classes |= GetClassBit(index);
+    }
+  }
+  return classes;
+}
+
 bool TapInputQueue::HasAcceptedFlow() const {
   const auto is_accepted = [&](const Flow& flow) {
     return (!flow.entries.empty() || flow.role == Role::kRepresentative) && IsAccepted(flow);

@@ -65,6 +65,8 @@ class TapInputQueue {
   [[nodiscard]] bool HasAcceptedFlow() const;
   // Whether a frame remains that was read before the one with `serial`.
   [[nodiscard]] bool HasFrameBefore(uint64_t serial) const;
+  // Those with a queued fragment for that result of the DestinationFunction.
+  [[nodiscard]] ClassSet GetFragmentClasses(size_t destination) const;
   // The bytes that the frames of a device queue count for.
   [[nodiscard]] size_t GetBacklog(size_t queue_index) const { return backlogs_[queue_index]; }
   // Whether a device queue with a backlog must leave the rest of the store to higher classes.

@@ -111,12 +111,14 @@ TEST_F(StreamHostPortTest, DatagramsOfOneClassOnTwoConnectionsDoNotInterleave) {
   BeginBatch(true);
   ASSERT_TRUE(port.ReadFrame(kAllClasses));
   storage.CountFrame();
+  EXPECT_EQ(port.GetUnreadFragmentClasses(0), GetClassBit(kDefaultClass));
   send_datagram(client, 2, 2);
   std::vector<uint16_t> ids;
   for (const std::string& frame : ReadUntilIdle()) {
     ids.push_back(frame[kEthernetHeaderSize + kIpv4IdOffset + 1]);
   }
   EXPECT_THAT(ids, ElementsAre(1, 1, 2, 2));
+  EXPECT_EQ(port.GetUnreadFragmentClasses(0), 0);
 }
 
 TEST_F(StreamHostPortTest, WritesRunsAsTheirPacketsFrames) {

@@ -116,6 +116,8 @@ TEST_F(TapInputQueueTest, DatagramsOfClassesThatNewRulesHaveMergedDoNotInterleav
     }
     if (dscp == 8 && queue.Pop(now_)) storage.CountFrame();
   }
+  EXPECT_EQ(queue.GetFragmentClasses(0), GetClassBit(kBulkClass) | GetClassBit(kTrainingClass));
+  EXPECT_EQ(queue.GetFragmentClasses(1), 0);
   classes.dscp_classes[8] = classes.dscp_classes[34];
   for (; const std::optional<Bytes> frame = queue.Pop(now_); storage.CountFrame()) {
     dscp_values.push_back(ParseIpFrame(*frame).value().dscp());

@@ -33,12 +33,14 @@ class ClassTest : public testing::Test {
     RackId rack;
     SwitchConfig config = MakeTestConfig(rack);
     std::unique_ptr<SwitchCounters> counters = std::make_unique<SwitchCounters>();
-    AnonymousCustodyMemory memory{256 * kChunkSize};
+    AnonymousCustodyMemory memory{2048 * kChunkSize};
     std::deque<Record> output;
     std::unique_ptr<Process> process;
   };
 
-  ClassTest() {
+  explicit ClassTest(const std::function<void(SwitchConfig&)>& configure = [](SwitchConfig&) {}) {
+    configure(source_.config);
+    configure(destination_.config);
     RestartEgress();
     RestartIngress();
   }
@@ -52,10 +54,13 @@ class ClassTest : public testing::Test {
     egress().Restore({});
     egress().SetHostConnected(0, true);
   }
-  void RestartIngress() {
+  void RestartIngress(bool is_expired = false) {
     source_.Start(++seed_, now_);
     SetRoute(true);
-    if (source_.process->context.custody->is_recovered()) ingress().Restore(/*is_expired=*/false);
+    if (source_.process->context.custody->is_recovered()) ingress().Restore(is_expired);
+  }
+  void SetReverseRoute(bool is_up = true) {
+    destination_.process->router.advertised = is_up ? source_.process->context.incarnation : 0;
   }
   void SetRoute(bool is_up) {
     source_.process->router.advertised = is_up ? destination_.process->context.incarnation : 0;
@@ -104,8 +109,8 @@ class ClassTest : public testing::Test {
     SetIpSize(bytes.data(), bytes.size());
     source_.counters->accepted.Add();
     const IpPacket packet = IpPacket::Parse(bytes).value();
-    ingress().AcceptPacket(0, packet, flow_hash.value_or(HashFlow(GetFlowKey(packet))), {1, 0},
-                           traffic_class);
+    ingress().AcceptPacket(source_port_, packet, flow_hash.value_or(HashFlow(GetFlowKey(packet))),
+                           {1, 0}, traffic_class);
   }
 
   // Passes the records of both ToRs, but loses those of the ingress ToR in `lost_classes`.
@@ -116,6 +121,7 @@ class ClassTest : public testing::Test {
       ingress().Poll();
       for (const Record& record : std::exchange(source_.output, {})) {
         if ((GetClassBit(ParseRecord(record).traffic_class()) & lost_classes) != 0) continue;
+        if (is_lost_(record)) continue;
         egress().HandleRecord(ParseRecord(record));
       }
       if (now_.time_since_epoch() % limits().probe_period < kStep) egress().EndPeriod();
@@ -123,6 +129,7 @@ class ClassTest : public testing::Test {
       WritePackets(writes_per_step_);
       egress().SendAcks();
       for (const Record& record : std::exchange(destination_.output, {})) {
+        if (is_lost_(record)) continue;
         Ack ack;
         ASSERT_TRUE(ParseAckRecord(ParseRecord(record), ack));
         ingress().HandleAck(1, ack);
@@ -167,6 +174,9 @@ class ClassTest : public testing::Test {
   static constexpr ClassSet kBulkSet = GetClassBit(kBulkClass);
 
   Ipv4Address source_address_ = 0;
+  HostPortIndex source_port_ = 0;
+  // For the records of both ToRs.
+  std::function<bool(const Record&)> is_lost_ = [](const Record&) { return false; };
   uint64_t seed_ = 0;
   TimePoint now_;
   Tor<Ingress> source_{0};

@@ -1,6 +1,5 @@
 // Fragmented datagrams of several classes between two hosts, judged by Linux's rule of reassembly.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -16,8 +15,6 @@ constexpr int kFragmentCount = 6;
 class FragmentGateTest : public ClassTest {
  protected:
   FragmentGateTest() { SetReverseRoute(true); }
-
-  void SetReverseRoute(bool is_up) { destination_.process->router.advertised = is_up ? 1 : 0; }
 
   // Sends the fragments from `begin` to `end` of a datagram. The class is also its flow.
   void SendFragments(TrafficClass traffic_class, uint16_t id, int begin, int end) {
@@ -142,6 +139,16 @@ TEST_F(FragmentGateTest, OpenDatagramOutlastsAnOutageOfTheIngress) {
   ExpectAllReassembled();
 }
 
+TEST_F(FragmentGateTest, DatagramWhoseRestWaitsInItsHostPortDoesNotTimeOut) {
+  InterruptBulkDatagram();
+  RestartIngress();
+  source_.process->router.unread_fragment_classes = kBulkSet;
+  RunFor(3000ms);
+  FinishBulkDatagram();
+  RunFor(300ms);
+  ExpectAllReassembled();
+}
+
 TEST_F(FragmentGateTest, DatagramWhoseRestIsQueuedDoesNotTimeOut) {
   InterruptBulkDatagram();
   writes_per_step_ = 0;
@@ -224,9 +231,8 @@ TEST(DelayedDatagramTest, DatagramWhoseRestIsVeryLateInTheFabricIsReassembled) {
   DelayedDatagram().ExpectReassembledAfter(1000ms);
 }
 
-TEST(KnownIssueTest, LateDatagramInAChannelWithHeldPacketsIsReassembled) {
-  const size_t distance = DelayedDatagram().MeasureDistanceBesideHeldPackets();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(distance, 64), "distance");
+TEST(DelayedDatagramTest, LateDatagramInAChannelWithHeldPacketsIsReassembled) {
+  EXPECT_LE(DelayedDatagram().MeasureDistanceBesideHeldPackets(), 64);
 }
 
 TEST_F(FragmentGateTest, IncompleteDatagramDelaysNothingOfItsOwnClass) {
@@ -240,6 +246,20 @@ TEST_F(FragmentGateTest, HeldPacketsOfAnUnreachableRackAreWrittenInTheEnd) {
   InterruptBulkDatagram();
   SetReverseRoute(false);
   RunFor(limits().give_up_timeout + 1000ms, kAllClasses);
+  EXPECT_EQ(numbers_.size(), packet_number_);
+}
+
+TEST_F(FragmentGateTest, HeldPacketsThatTheIngressHasGivenUpAreDiscardedAtTheTimeout) {
+  InterruptBulkDatagram();
+  RestartIngress(/*is_expired=*/true);
+  RunFor(1000ms);
+  EXPECT_EQ(egress().GetPacketCount(0), 0);
+}
+
+TEST_F(FragmentGateTest, HeldPacketsOfAWipedIngressAreWrittenAtTheTimeout) {
+  InterruptBulkDatagram();
+  ++destination_.process->router.advertised;
+  RunFor(1000ms, kAllClasses);
   EXPECT_EQ(numbers_.size(), packet_number_);
 }
 
