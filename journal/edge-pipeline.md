@@ -74,6 +74,9 @@ With all changes, and with the vector shares of the same days, in alternating sw
 
 So a ToR still takes more of both than in 0.4.0. Its two huge pages of heap and one of custody are 6 MB in each.
 
+A later 5 s swing on 4 pods showed where the 1.1 MB are: 0.7 in packet buffers beyond the heap, which hold the records that the full arena refuses; 0.2 in the state file; and the rest in the input files and the map of the fabric.
+The heap has 1.1 MB unused there, but none on 32 pods, where more buffers on it would displace the channels from the huge pages. So it stays. On 32 pods, an idle ToR has 7.0 MB against 6.9. After one overloaded 4 s swing each, it had 12.9 against 9.4, with 276 and 145 core-seconds stolen.
+
 With these changes, `bench/tor_crashes.py` killed ToRs 1,104 times among 1.9 million packets. None was lost, and the counters were exact.
 
 ## Tried without a commit
@@ -86,7 +89,7 @@ Each is a line or two, measured on the Xeon only. The first four ran on 7 pods w
 | Loading the next frame from an input file at once | +0.9% | |
 | No `WorkingSet` | -0.8% | It stays for the EPYC, where the lines that it lists took about 270 ns a packet. Its gain there is unconfirmed |
 | No load of the live packets at a wake-up | -0.8% | |
-| **Link-time optimization** | -1.7, -2.3%; with wider inlining -2.6% | It has never been active: the project's `-fno-lto` disables the linker plugin despite the later `-flto=auto`, so the earlier figures for it measured only `-O3` and `-fno-plt`. A link would take 100 CPU-seconds rather than 0.5, and of the tests only `bench/tor_crashes.py` has run on such a build (2,078 kills, no loss) |
+| **Link-time optimization** | -1.7, -2.3%; with wider inlining -2.6% | It has never been active: the project's `-fno-lto` disables the linker plugin despite the later `-flto=auto`, so the earlier figures for it measured only `-O3` and `-fno-plt`. A link would take 100 CPU-seconds rather than 0.5, and of the tests only `bench/tor_crashes.py` has run on such a build (2,078 kills, no loss). **Its flags are removed**: the gain is under 1% of a packet's cost, and the simulator's kills between any two stores would not cover the program that runs |
 
 ## Wrong guesses
 

@@ -39,3 +39,15 @@ So the gain is 1.22 times, and a free cipher would give 1.35. The target of 1.6 
 - The header grew from 26 to 34 bytes. Size checks therefore come every 9 periods instead of 8, which keeps them within their budget.
 - The static `suvi-switch` grew from 7 to 22 MB on disk. A switch without a sealed link never touches that code.
 - Without intel-ipsec-mb, a jumbo datagram is estimated to cost a fifth more than with GCM-SIV, and a datagram of 1,500 bytes a sixth less.
+
+## With runs
+
+The figures above and below are for stream hosts. [Runs of several datagrams](packet-runs.md#runs-of-several-datagrams) remove most of the ToRs' work for each packet. Cores for each Gbit/s at both ends, at an MTU of 1,500:
+
+| | 0.4.0 | Single packets | Runs | And reads of whole runs |
+|---|---|---|---|---|
+| An EPYC with AVX-512; all at once on four shared cores, three rounds | 0.36 to 0.41 | 0.31 to 0.35 | | 0.26 to 0.29 |
+| Another EPYC virtual machine; six alternating rounds, median (range) | 0.58 (0.56 to 0.65) | 0.63 (0.56 to 0.68) | 0.58 (0.51 to 0.61) | 0.57 (0.52 to 0.58) |
+
+So the gain over 0.4.0 is 1.4 times on the first machine, and none on the second, which was not profiled. On the first, system calls take 53% of the two switches' time, the cipher 14%, copies 4%, and other user time 29%.
+At 2 Gbit/s a batch has only about 53 packets, and still needs a sleep and a poll at each end, an acknowledgment, two sends and three writes. The target of 1.6 needs another eighth, which is nearly the whole cipher.

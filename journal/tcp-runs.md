@@ -20,7 +20,7 @@ The port's input file stores runs too, in adjacent slots, so it also has one che
 
 ## When
 A run takes at most 50 µs on the fabric's slowest link, as a piece of an elephant does, so there is none below 480 Mbit/s. It also takes at most half of its channel's window, so a path that a fault has slowed gets single packets again.
-Between machines it must fit one datagram: the loss of one of 22 would lose it all.
+It exceeds one datagram only [while losses are rare](packet-runs.md#runs-of-several-datagrams).
 
 A stream host's frames are already cut, and make [another kind of run](packet-runs.md). A TAP device before Linux 6.2 takes no run of UDP in one write.
 
@@ -65,3 +65,29 @@ A later measurement, on four cores of a faster shared machine, three times alter
 
 **Wrong guess:** that the double copy, or the megabytes in flight, explain the gap. Bypassing the port's file could gain 5% at most, and only without a backlog, so it was not built. Less in flight made it slower, with the cores as busy: one run each gave
 8.5 Gbit/s by default, 6.8 with send buffers of 1 MB, 3.6 with 256 KB, and 4.3 with an `ingress_buffer` of 256. Smaller batches cost more than warmer buffers save.
+
+## Filling the datagrams
+A trace of the system calls showed that only 21% of the data datagrams had two whole runs. A send of 31 KB took 7.5 µs, and one of 63 KB 11. Linux makes segments of 45 packets, and a datagram holds 43.6. So of the runs 21, 21 and 3, no three adjacent ones fit.
+
+| Option | Outcome |
+|---|---|
+| Other fixed cuts | Any three of three runs are 45 packets. Four runs would fill 34, for a third more records |
+| Split a run across two datagrams | The receiver copies it twice, and a lost datagram loses a run more |
+| Put the short runs of a batch into its last datagram | A link would no longer keep its order |
+| Join a segment's last run with the next one's first | The port's file would need a commit that changes a stored frame |
+| **Cut at multiples of 21 segments of the TCP sequence**: 21, 21, 3; 18, 21, 6; and so on | No state, and 3.1 runs for each segment instead of 3. By itself, the mean datagram grew from 34 to 38 KB, probes and acknowledgments included |
+| **A piece of an elephant has up to 42 packets, not two records** | Nothing by itself. With the cuts, 41 to 45 KB |
+
+The elephant detector now counts a run's packets too. It had waited for 22 records to confirm a cut. Small flows' p99 did not change (simulated: 4.188 and 4.187 ms at 1 Gbit/s, 2.820 and 2.826 at 10).
+
+With two fabrics at once on four cores, the switches took 5, 10 and 6% less CPU time for each byte. Alternately on an EPYC virtual machine with 32 cores, six rounds of 2.5 s; the hypervisor took 20 to 276 core-seconds of each round with its other measurements:
+
+| Median (range) | 0.4.0 | Before | Both changes | Relays |
+|---|---|---|---|---|
+| 4 cores, Gbit/s | 5.5 (4.6 to 6.1) | 6.7 (5.5 to 7.4) | 6.8 (6.5 to 7.3) | 16.3 (14.8 to 18.1) |
+| The switches' ns for each byte, mean | 4.65 | 3.83 | 3.67 | |
+| 10 cores, Gbit/s | 8.3 (6.7 to 9.2) | 11.2 (9.0 to 12.8) | 12.0 (10.7 to 12.4) | |
+| ns for each byte, mean | 6.45 | 4.92 | 4.60, and less in each round | |
+
+That is 1.2 and 1.4 times 0.4.0, and 42% of the relays. Twice 0.4.0 on four cores allows the switches 2.3 ns, and their kernel time alone is an estimated 2.6 of the 3.67. Reading straight into the custody file would remove one of two copies and checksums, which together were 6.2% of the cores.
+It also cannot apply here: each flow keeps its 4 MB window in flight, with a round trip of up to 31 ms, and what exceeds the ingress buffer has to wait in the port's file.
