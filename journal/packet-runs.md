@@ -68,7 +68,8 @@ A run that fits a datagram is always allowed, and an explicit `max_run_packets` 
 | 3% | 1; 28 | 6.7; 205 | 1; 53 | 1; 28 |
 
 **Wrong guess:** that sent packets can stand for delivered ones. A whole window is sent before its first loss is known, and the ingress buffer fills with runs meanwhile. That still happens once when a clean path becomes lossy: the runs that are already accepted stay runs.
-[sealing.md](sealing.md#with-runs) has the gain.
+On real processes, with two addresses that are not loopback, one sealed TCP flow rose from 2.6 to 3.4 Gbit/s, and from 3.9 to 4.7 in a second pair of runs. After a loss of 1% began, it had 0.83 against 0.77. At 10%, it had 0.26 against 0.56 for one second, and then as much.
+[sealing.md](sealing.md#with-runs) has the CPU time.
 
 ## The campaign
 `--variant runs` repeats packets' headers and forces runs of up to 63 on links of any rate. It found that each restart of a ToR let its buffers grow by a run, also a TCP run: the recovery took the part of a run beyond the ingress buffer for the legacy of a larger configuration.
