@@ -71,7 +71,7 @@ HeartbeatThread::HeartbeatThread(const SwitchConfig& config, SharedState state,
       heartbeat_(config, state, *this, seed, GetMonotonicTime()),
       wake_timer_(CreateTimer()),
       deadline_timer_(CreateTimer()),
-      period_start_(heartbeat_.state().period_start.Get()),
+      late_time_(heartbeat_.state().late_time.Get()),
       wake_time_(heartbeat_.GetWakeTime()),
       recovery_clock_(recovery_clock) {
   recovery_clock_->Advance(GetMonotonicTime());
@@ -124,8 +124,8 @@ void HeartbeatThread::FinishStart() {
 }
 
 void HeartbeatThread::FinishBatch(TimePoint deadline) {
-  const TimePoint period_start = state().period_start.Get();
-  if (std::exchange(period_start_, period_start) != period_start) {
+  const TimePoint late_time = state().late_time.Get();
+  if (std::exchange(late_time_, late_time) != late_time) {
     const TimePoint wake_time = heartbeat_.GetWakeTime();
     if (std::exchange(wake_time_, wake_time) != wake_time) SetTimer(wake_timer_, wake_time);
     hang_detector_.SampleCpuTime();

@@ -63,7 +63,7 @@ class HeartbeatThread final : private HeartbeatOutput {
   FileDescriptor wake_timer_;
   FileDescriptor deadline_timer_;
   // As the batches last found them.
-  TimePoint period_start_;
+  TimePoint late_time_;
   TimePoint wake_time_;
   // Of the last RunAgent.
   TimePoint run_time_;

@@ -78,13 +78,12 @@ void HeartbeatAgent::BeginRun(TimePoint now) {
   const TimePoint previous_run_time = std::exchange(now_, now);
   period_ = state_.probe_period.Get();
   is_alive_.reset();
-  late_time_ = state_.late_time.Get();
-  if (const TimePoint time = state_.period_start.Get();
-      std::exchange(period_start_, time) != time) {
-    // The batch that sent probes ended after the last run.
-    probe_time_ = std::max(period_start_, previous_run_time);
+  const TimePoint late_time = state_.late_time.Get();
+  if (std::exchange(late_time_, late_time) != late_time) {
+    // The batch that sent probes began two periods before late_time, and ended after the last run.
+    probe_time_ = std::max(late_time - 2 * period_, previous_run_time);
   }
-  if (now < late_time_) return;
+  if (now < late_time) return;
   if (now - std::max(state_.alive_time.Get(), probe_time_) < GetDeadInterval()) {
     late_end_time_ = now + kLateHoldPeriods * period_;
   } else {
@@ -166,23 +165,9 @@ TimePoint HeartbeatAgent::FinishRun() {
     // Further input waits for that run, so no flood can keep the agent busy.
     deadline = std::min(deadline, round_time_);
   }
-  if (state_.wake_time.Get() <= now_) {
-    // wake_time announces only the first event.
-    deadline = std::min({deadline, late_time_ > now_ ? late_time_ : kNever, round_time_});
-  }
-  return deadline == kNever ? kNever : std::min(deadline, GetFirstHeartbeatReadTime());
-}
-
-// A neighbor's first heartbeat can leave three periods after its last probe, and the next round
-// would read it too late.
-TimePoint HeartbeatAgent::GetFirstHeartbeatReadTime() const {
-  TimePoint time = kNever;
-  for (const LinkHeartbeatState& link : state_.links) {
-    const TimePoint silence_time = link.echo_time.Get() + GetDeadInterval();
-    if (now_ < silence_time && now_ - link.late_arrival_time.Get() >= GetDeadInterval())
-      time = std::min(time, silence_time - period_);
-  }
-  return std::max(time, now_ + period_);
+  if (state_.wake_time.Get() > now_) return deadline;
+  // wake_time announces only the first event.
+  return std::min({deadline, late_time_ > now_ ? late_time_ : kNever, round_time_});
 }
 
 TimePoint HeartbeatAgent::ServeLink(PortIndex port, bool is_round_due) {

@@ -75,7 +75,6 @@ class HeartbeatAgent {
   void RecordHeartbeat(PortIndex port, const Heartbeat& heartbeat, TimePoint arrival_time);
   // Sends what is due on the link, and returns when it needs the next run.
   TimePoint ServeLink(PortIndex port, bool is_round_due);
-  [[nodiscard]] TimePoint GetFirstHeartbeatReadTime() const;
   [[nodiscard]] TimePoint GetStreamStartTime(PortIndex port) const;
   // Returns the copies that the stream has due, and schedules the next ones.
   size_t TakeStreamCopies(PortIndex port);
@@ -89,10 +88,8 @@ class HeartbeatAgent {
   const TimePoint start_time_;
   TimePoint now_ = kDistantPast;
   Duration period_;
-  // Those of HeartbeatState at the last run.
+  // HeartbeatState::late_time at the last run, and when probes last left at the earliest.
   TimePoint late_time_ = kNever;
-  TimePoint period_start_ = kDistantPast;
-  // When probes last left at the earliest.
   TimePoint probe_time_ = kDistantPast;
   TimePoint late_end_time_ = kDistantPast;
   // When the links next send together.

@@ -68,8 +68,6 @@ struct HeartbeatState {
   SharedValue<Duration> probe_period;
   // The newest entry is in force.
   SharedRing<FabricKeys, 2> keys;
-  // The start of the batch that began the current probe period. It is set before late_time.
-  SharedTime period_start;
   // The batches are late unless one has started the next probe period and has finished by then.
   SharedValue<TimePoint> late_time;
   // When an agent without a deadline of its own must run. In a healthy fabric it never comes.

@@ -81,11 +81,8 @@ class SwitchCore : private LinkListener, private QueryLinks {
   void HandleStall(Duration duration);
   void PrefetchBatchState();
   void ReadHeartbeats();
-  [[nodiscard]] bool AreNeighborsOnTime() const;
-  [[nodiscard]] bool HasEchoOlderThan(Duration max_age) const;
-  // For HeartbeatState::late_time.
-  [[nodiscard]] TimePoint GetLateTime() const;
   // Tells the HeartbeatAgent when to run, unless a later period's batch comes first.
+  [[nodiscard]] bool AreEchoesAtRisk() const;
   void ScheduleHeartbeats();
   // Heartbeats keep up the links of a neighbor that gets no core, which must not block other paths.
   void AvoidStalledNeighbors();

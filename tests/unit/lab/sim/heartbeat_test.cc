@@ -184,26 +184,6 @@ TEST(HeartbeatTest, HealthyFabricSendsNone) {
   EXPECT_EQ(count, 0);
 }
 
-// The heartbeats that the fabric sends in 200 periods while the switches of `name_pattern` run one
-// batch in 2.6 periods, which must take no link down.
-size_t CountHeartbeatsOfSlightlyLateSwitches(std::string_view name_pattern) {
-  TestFabric fabric(BuildTestClos());
-  fabric.WaitUntilConverged();
-  DelayBatches(fabric, name_pattern, 13 * kProbePeriod / 5);
-  // The first gap can be up to a period longer.
-  fabric.RunFor(40 * kProbePeriod);
-  size_t count = 0;
-  fabric.SetDatagramFilter([&](DatagramTrain& train) { count += IsHeartbeat(train.bytes); });
-  fabric.RunFor(200 * kProbePeriod);
-  EXPECT_EQ(CountLinkFailures(fabric), 0);
-  return count;
-}
-
-TEST(HeartbeatTest, SlightlyLateSwitchSendsThemOnlyIfItsNeighborsAreLateToo) {
-  EXPECT_EQ(CountHeartbeatsOfSlightlyLateSwitches("tor-*"), 0);
-  EXPECT_GT(CountHeartbeatsOfSlightlyLateSwitches("*"), 0);
-}
-
 TEST(HeartbeatTest, LateSwitchesSendOneOnEachLinkInTwoPeriodsAndThenStop) {
   TestFabric fabric(BuildTestClos());
   fabric.WaitUntilConverged();
