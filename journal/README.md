@@ -92,7 +92,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [simulated-cpu-time.md](simulated-cpu-time.md) | Virtual cores, batch costs and the overload check |
 | [wait-samples.md](wait-samples.md) | Recording where packets wait, and when the page names a fault |
 | [overload-service-limits.md](overload-service-limits.md) | Windows, requests and admission that follow what the fabric serves |
-| [time-breakdown.md](time-breakdown.md) | Where the main job's time goes, beside its limit |
+| [time-breakdown.md](time-breakdown.md), [saturated-swing.md](saturated-swing.md) | Where the main job's time goes, beside its limit; why it is later than in 0.4.0 |
 | [overload-stragglers.md](overload-stragglers.md) | A step's last flows under a shortage of CPU time |
 | [physical-limits.md](physical-limits.md) | Known issues that no design removes |
 | [link-scheduler.md](link-scheduler.md) | One scheduler for each link |

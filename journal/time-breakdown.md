@@ -67,5 +67,5 @@ bc27540b, alternating with 0.4.0. It still had the [shorter loss timers](overloa
 | The quiet pair's µs, user + kernel: ToRs; transit; hosts | 5.8 + 4.2; 3.8 + 4.6; 0.7 + 1.4 | 5.9 + 4.3; 3.6 + 4.7; 0.8 + 1.3 |
 | Its share on schedule, %; page faults | 94; 276,000 | 90; 692,000 |
 
-On a quiet machine a packet now costs what it did in 0.4.0, with all the features since. That is not the 14 µs that were the aim. The step is still a sixth slower, with more idle time and longer waits for a core at once, so the cores are unevenly loaded; that has not been traced.
+On a quiet machine a packet now costs what it did in 0.4.0, with all the features since. That is not the 14 µs that were the aim. The step is still a sixth slower, with longer waits for a core. The guess that the cores are unevenly loaded was wrong: all are busy, and [heartbeats and page faults](saturated-swing.md) take the extra time.
 [The kernel's half](kernel-time.md) and [the ToR's](edge-pipeline.md) have the profiles.
