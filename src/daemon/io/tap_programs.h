@@ -55,7 +55,7 @@ struct FrameCounterValue {
   uint64_t steering_hash = 0;
   // Of the group that has last taken each queue.
   std::array<uint64_t, kTapQueueCount> queue_classes{};
-  // The incomplete datagrams whose fragments do not use the queues of their own class.
+  // The incomplete datagrams, with the class whose queues their first fragments have used.
   std::array<uint64_t, kOpenDatagramCount> datagram_classes{};
   std::array<PerClass<SteeringChoice>, kSteeringGroupCount> groups{};
   std::array<SteeringChoice, kFlowSlotCount> flow_slots{};

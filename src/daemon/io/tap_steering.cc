@@ -43,8 +43,8 @@ enum Variable : int {
   kPairHash = bpf::kPacketVariableCount,
   // What the packet adds to a SteeringChoice::state.
   kStateIncrement,
-  // The packet's own class.
-  kOwnClass,
+  // Of the queue that FindShortestQueue examines.
+  kQueueClass,
   // Of datagram_classes, without a class.
   kDatagramKey,
 };
@@ -133,8 +133,9 @@ Program EnterFlowSlot() {
                                 UpdateAtomically32(BPF_OR, kSlot, kStateOffset, BPF_REG_3)})})});
 }
 
-// For a first fragment that has stayed in another class than its own. If no entry is free, it
-// replaces one, which is most likely of a datagram that its sender has abandoned.
+// For a first fragment, even in its own class: new rules can replace the program before the rest.
+// If no entry is free, it replaces one, which is most likely of a datagram that its sender has
+// abandoned.
 Program AddDatagramClass() {
   constexpr uint8_t kEntry = BPF_REG_1;
   Program program = Join({LoadVariable(kEntry, kDatagramKey), Combine(BPF_OR, kEntry, kClass),
@@ -154,17 +155,20 @@ Program AddDatagramClass() {
 }
 
 // Gives a later fragment the class of its first. An entry is the hash of the addresses and the
-// protocol, the IP identification, a one, and the class.
+// protocol, the DSCP, the IP identification, a one, and the class. Two sockets can use one
+// identification at once.
 Program FollowFirstFragment() {
   constexpr uint8_t kKey = BPF_REG_1;
   constexpr uint8_t kField = BPF_REG_2;
   constexpr uint8_t kEntry = BPF_REG_3;
   constexpr uint8_t kZero = BPF_REG_4;
-  Program program = Join({LoadVariable(BPF_REG_0, bpf::kDatagramId), LoadVariable(kKey, kPairHash),
-                          Compute(BPF_LSH, kKey, 16), Combine(BPF_OR, kKey, BPF_REG_0),
-                          Compute(BPF_LSH, kKey, kWordShift), Compute(BPF_OR, kKey, kClassMask + 1),
-                          StoreVariable(kDatagramKey, kKey), LoadVariable(kField, kFragmentField),
-                          Compute(BPF_MOV, kZero, 0)});
+  Program program = Join({LoadVariable(BPF_REG_0, bpf::kTypeOfService),
+                          Compute(BPF_AND, BPF_REG_0, 0xfc), LoadVariable(kKey, kPairHash),
+                          Compute(BPF_LSH, kKey, 8), Combine(BPF_OR, kKey, BPF_REG_0),
+                          LoadVariable(BPF_REG_0, bpf::kDatagramId), Compute(BPF_LSH, kKey, 16),
+                          Combine(BPF_OR, kKey, BPF_REG_0), Compute(BPF_LSH, kKey, kWordShift),
+                          Compute(BPF_OR, kKey, kClassMask + 1), StoreVariable(kDatagramKey, kKey),
+                          LoadVariable(kField, kFragmentField), Compute(BPF_MOV, kZero, 0)});
   for (size_t index = 0; index < kOpenDatagramCount; ++index) {
     const size_t offset = kDatagramOffset + (index << kWordShift);
     // A last fragment removes the entry, and a first one that of an abandoned datagram.
@@ -174,9 +178,7 @@ Program FollowFirstFragment() {
                        {SkipIf(kField, BPF_JEQ, IP_MF, {Combine(BPF_MOV, kClass, kEntry)}),
                         SkipIf(kField, BPF_JGT, IP_MF, {StoreWord(kCounter, offset, kZero)})})});
   }
-  return Join({program, SkipIfLaterFragment(
-                            {LoadVariable(BPF_REG_0, kOwnClass),
-                             SkipIfRegisters(BPF_REG_0, BPF_JEQ, kClass, {AddDatagramClass()})})});
+  return Join({program, SkipIfLaterFragment({AddDatagramClass()})});
 }
 
 // Sets `target` to the counter's address plus the offset of the queue in register `queue`.
@@ -213,8 +215,8 @@ Program FindShortestQueue() {
   // Register 2 has the index of the queue at `offset` from `base`.
   const auto compare_queue = [](uint8_t base, size_t offset, uint8_t comparison) {
     return Join({LoadWord(BPF_REG_5, base, kQueueClassOffset + offset),
-                 StoreVariable(kOwnClass, BPF_REG_5), CountPendingFrames(BPF_REG_1, base, offset),
-                 LoadVariable(BPF_REG_5, kOwnClass), Combine(BPF_XOR, BPF_REG_5, kClass),
+                 StoreVariable(kQueueClass, BPF_REG_5), CountPendingFrames(BPF_REG_1, base, offset),
+                 LoadVariable(BPF_REG_5, kQueueClass), Combine(BPF_XOR, BPF_REG_5, kClass),
                  // Another class's frames count more than any queue has.
                  Compute(BPF_LSH, BPF_REG_5, 32), Compute(BPF_OR, BPF_REG_5, 1),
                  Combine(BPF_MUL, BPF_REG_1, BPF_REG_5),
@@ -256,11 +258,10 @@ Program EnterGroup() {
 
 // Without `classes`, all packets have the default class, and their groups do not move.
 Program SelectPausableQueue(const HostAddresses& host, const ClassPlan* classes) {
-  const Program select_class = classes == nullptr
-                                   ? Compute(BPF_MOV, kClass, kDefaultClass)
-                                   : Join({bpf::Classify(*classes, host.has_ipv6(), kClass),
-                                           StoreVariable(kOwnClass, kClass), EnterFlowSlot(),
-                                           SkipUnlessFragment({FollowFirstFragment()})});
+  const Program select_class =
+      classes == nullptr ? Compute(BPF_MOV, kClass, kDefaultClass)
+                         : Join({bpf::Classify(*classes, host.has_ipv6(), kClass), EnterFlowSlot(),
+                                 SkipUnlessFragment({FollowFirstFragment()})});
   return Join(
       {StoreVariables(), select_class, SelectClassQueue(kTcpQueue),
        LoadVariable(BPF_REG_0, kProtocol),

@@ -207,6 +207,16 @@ TEST_F(TapSteeringTest, LaterIpv6FragmentsFollowTheirFirst) {
   }
 }
 
+TEST_F(TapSteeringTest, LaterFragmentsFollowTheirFirstAcrossNewRules) {
+  const size_t queue_index = SelectQueue(BuildUdpFrame(1, {.id = 7, .fragment_field = 0x2000}));
+  ClassPlan classes;
+  classes.dscp_classes[0] = kBulkClass;
+  LoadProgram(classes);
+  for (const uint16_t field : {0x2001, 2}) {
+    EXPECT_EQ(SelectQueue(BuildUdpFrame(1, {.id = 7, .fragment_field = field})), queue_index);
+  }
+}
+
 TEST_F(TapSteeringTest, NoClassSharesAQueueWithTheBacklogsOfAnother) {
   std::map<size_t, uint8_t> queue_services;
   uint16_t port = 0;
