@@ -65,6 +65,7 @@ OutageLog::OutageLog(const Evidence& evidence)
     }
   }
   AddCrashes();
+  for (const PathChange& change : ListPathChanges(evidence)) path_changes_.push_back({change, {}});
 }
 
 void OutageLog::AddCrashes() {
@@ -219,11 +220,15 @@ LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
     return is_found;
   };
   const std::span<const Interval> crashes = crashes_[loss.source];
+  const bool has_long_outage = has_cause(GetLongOutages(loss.source)[loss.destination]);
+  // The delay of the news takes a search of the fabric, and adds nothing to such an outage.
+  const std::vector<Interval> deaths =
+      is_last_covered ? deaths_[loss.destination] : ListDeathsSeenBySource(loss);
   const LossCauses causes{has_cause(crashes),
                           has_cause(state_losses_[loss.source]),
                           IsDeadAtEnd(loss.source) && has_cause(crashes.last(1)),
-                          has_cause(ListDeathsSeenBySource(loss)),
-                          has_cause(GetLongOutages(loss.source)[loss.destination]),
+                          has_cause(deaths),
+                          has_long_outage,
                           has_cause(ListHostStalls(loss.source, loss.destination)),
                           has_timeout_loss_[loss.source] &&
                               has_cause(partitions_.ListPartitions(loss.source, loss.destination))};
@@ -251,9 +256,9 @@ const OutageLog::SourceOutages& OutageLog::GetOutages(RackId source) {
   RackPaths paths(evidence_);
   // Indexed by RackId: until when unplanned pauses extend the last outage.
   std::vector<Duration> return_times(outages.size(), Duration::min());
-  for (const PathChange& change : ListPathChanges(evidence_)) {
+  for (auto& [change, searches] : path_changes_) {
     paths.Apply(change);
-    const std::vector<bool> is_unreachable = paths.ListUnreachableRacks(source);
+    const std::vector<bool> is_unreachable = searches.ListUnreachableRacks(paths, source);
     for (size_t rack = 0; rack < outages.size(); ++rack) {
       if (is_unreachable[rack]) {
         OpenInterval(outages[rack], change.interval.begin);

@@ -107,6 +107,8 @@ class OutageLog {
   std::vector<Duration> final_stop_times_;
   // Indexed by RackId: whether its ToR gave up packets after hold_timeout.
   std::vector<bool> has_timeout_loss_;
+  // Each with the searches of the state after it.
+  std::vector<std::pair<PathChange, SharedSearches>> path_changes_;
   // Keyed by the source.
   std::map<RackId, SourceOutages> source_outages_;
 };

@@ -39,14 +39,11 @@ PartitionLog::PartitionLog(const Evidence& evidence) {
 std::vector<Interval> PartitionLog::ListPartitions(RackId source, RackId destination) {
   std::vector<Interval> intervals;
   for (Partition& partition : partitions_) {
-    std::vector<bool>& is_separated = partition.separated_racks[source];
-    if (is_separated.empty()) {
-      is_separated = partition.paths.ListUnreachableRacks(source);
-      const std::vector<bool> is_logged = partition.logged_paths.ListUnreachableRacks(source);
-      for (size_t rack = 0; rack < is_logged.size(); ++rack)
-        is_separated[rack] = is_separated[rack] && !is_logged[rack];
+    if (partition.searches.ListUnreachableRacks(partition.paths, source)[destination] &&
+        !partition.logged_searches.ListUnreachableRacks(partition.logged_paths,
+                                                        source)[destination]) {
+      intervals.push_back(partition.interval);
     }
-    if (is_separated[destination]) intervals.push_back(partition.interval);
   }
   return intervals;
 }

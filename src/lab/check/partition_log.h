@@ -1,8 +1,6 @@
 // The partitions of the network between machines, which no fault log holds.
 #pragma once
 
-#include <map>
-
 #include "lab/check/rack_paths.h"
 
 namespace suvi {
@@ -25,8 +23,8 @@ class PartitionLog {
     // links.
     RackPaths logged_paths;
     RackPaths paths;
-    // By source, and then indexed by RackId.
-    std::map<RackId, std::vector<bool>> separated_racks;
+    SharedSearches logged_searches;
+    SharedSearches searches;
   };
 
   std::vector<Partition> partitions_;

@@ -120,18 +120,19 @@ std::vector<SwitchLabel> RackPaths::ListNeighbors(SwitchLabel label) const {
   return neighbors;
 }
 
+bool RackPaths::IsDrained(SwitchLabel label) const {
+  if (const auto entry = snapshots_.find(label); entry != snapshots_.end()) {
+    return entry->second->is_drained;
+  }
+  // A switch with a neighbor and without a snapshot is in the topology.
+  const SwitchId id = labels_.FindSwitch(label).value();
+  for (size_t port = 0; port < topology_.switches[id].links.size(); ++port) {
+    if (!drains_[GetWire(topology_, id, port)].is_drained) return false;
+  }
+  return true;
+}
+
 std::vector<bool> RackPaths::SearchSnapshots(RackId source) const {
-  const auto is_drained = [&](SwitchLabel label) {
-    if (const auto entry = snapshots_.find(label); entry != snapshots_.end()) {
-      return entry->second->is_drained;
-    }
-    // A switch with a neighbor and without a snapshot is in the topology.
-    const SwitchId id = labels_.FindSwitch(label).value();
-    for (size_t port = 0; port < topology_.switches[id].links.size(); ++port) {
-      if (!drains_[GetWire(topology_, id, port)].is_drained) return false;
-    }
-    return true;
-  };
   std::vector<bool> is_unreachable(topology_.addresses.rack_count(), true);
   // The label of a ToR is its RackId.
   std::vector<SwitchLabel> queue = {source};
@@ -139,7 +140,7 @@ std::vector<bool> RackPaths::SearchSnapshots(RackId source) const {
   for (size_t head = 0; head < queue.size(); ++head) {
     const SwitchLabel label = queue[head];
     if (label < is_unreachable.size()) is_unreachable[label] = false;
-    if (label != source && is_drained(label)) continue;
+    if (label != source && IsDrained(label)) continue;
     for (const SwitchLabel neighbor : ListNeighbors(label)) {
       if (reached.contains(neighbor) || unplanned_cuts_.contains({label, neighbor}) ||
           std::ranges::count(ListNeighbors(neighbor), label) == 0) {
@@ -149,6 +150,16 @@ std::vector<bool> RackPaths::SearchSnapshots(RackId source) const {
       queue.push_back(neighbor);
     }
   }
+  return is_unreachable;
+}
+
+std::vector<bool> SharedSearches::ListUnreachableRacks(const RackPaths& paths, RackId source) {
+  if (paths.IsDrained(source)) return paths.ListUnreachableRacks(source);
+  const auto result = std::ranges::find_if(
+      results_, [&](const std::vector<bool>& is_unreachable) { return !is_unreachable[source]; });
+  if (result != results_.end()) return *result;
+  std::vector<bool> is_unreachable = paths.ListUnreachableRacks(source);
+  if (!is_unreachable[source]) results_.push_back(is_unreachable);
   return is_unreachable;
 }
 

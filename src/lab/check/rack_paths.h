@@ -38,6 +38,8 @@ class RackPaths {
   void AddUnplannedCut(WireIndex wire);
   // Indexed by RackId. While the paths are unknown, only a ToR that does not run is unreachable.
   [[nodiscard]] std::vector<bool> ListUnreachableRacks(RackId source) const;
+  // Unless its ToR is drained, a rack has the same list as each such rack that it reaches.
+  [[nodiscard]] bool IsDrained(SwitchLabel label) const;
 
  private:
   [[nodiscard]] bool IsUsable(WireIndex wire, RackId source) const;
@@ -56,6 +58,16 @@ class RackPaths {
   // The ends of each such link, in both orders.
   std::set<std::pair<SwitchLabel, SwitchLabel>> unplanned_cuts_;
   bool are_paths_known_ = true;
+};
+
+// The results of one state's searches, which the racks of a connected component share.
+class SharedSearches {
+ public:
+  // As RackPaths::ListUnreachableRacks. `paths` must have the same state in each call.
+  std::vector<bool> ListUnreachableRacks(const RackPaths& paths, RackId source);
+
+ private:
+  std::vector<std::vector<bool>> results_;
 };
 
 }  // namespace suvi
