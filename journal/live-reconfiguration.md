@@ -55,7 +55,15 @@ A profile of a rate change on `reference` showed 1.9 s of CPU time, 1.1 s of it 
 
 `large` has 8 times the links and 8 times the period, and takes 7 to 9 times as long. Each configuration still lists all racks, so the parallel part grows with switches times racks.
 
-Taking a prefix from an attached host misses 1 s: it may answer its last packets for 10 P and a round trip. The ToR could end that permit by itself, but then the old owner could still send after `apply` has returned.
+Taking a prefix from an attached host missed 1 s: it could answer its last packets for 10 P and a round trip after the last update.
+
+| Option | Outcome |
+|---|---|
+| The ToR ends that permit by itself | Rejected: the old owner could still send after `apply` has returned |
+| Skip the wait for a host that has received nothing | Not built: it helps the benchmark, but no prefix that is in use |
+| **Update the old owner's ToR first, and count 10 P from then** | Chosen. That ToR permits the replies to all later packets by itself, so the round trip goes too, and the other 511 updates overlap the wait |
+
+The command's main thread needs 0.3 s of CPU time before the first update, of which no part is over a fifth, and 0.05 s afterwards. With the wait of 0.5 s, that leaves the target at best barely met.
 
 ## Waves of handovers
 
