@@ -85,7 +85,7 @@ All apply only to a channel with an unresolved fragment, so other traffic is unc
 
 | Check | Before | After |
 |---|---|---|
-| `FragmentRackTest`'s random scenarios: 2 to 10 hosts, outages of classes, loss, restarts of both ToRs, `egress_buffer` from 32. Simulated | 120 of 120 seeds failed | 0 of 1,200 |
+| `FragmentRackTest`'s random scenarios: 2 to 10 hosts, outages of classes, loss, restarts of both ToRs, `egress_buffer` from 32. Simulated | 120 of 120 seeds failed | 0 of 3,000 |
 | `test_fragment_faults.py`, 12 s each, kernel hosts | 16 of 20 runs failed; the seven that were read had 2 to 5 reassembly failures | 0 of 40 |
 
 **Limits:** the receiver still discards a datagram that the host itself spreads: within a class, or by pausing within it for longer than the timeout beside 64 fragments of another class. Three constructions were not seen in any run. A port that uses the
