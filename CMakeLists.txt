@@ -7,7 +7,7 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
-add_link_options(-Wl,--as-needed -fno-lto)
+add_link_options(-Wl,--as-needed)
 
 option(BUILD_TESTING "Build the unit tests" ON)
 

@@ -12,16 +12,13 @@ if(NOT (CMAKE_BUILD_TYPE STREQUAL "Release" AND CMAKE_CXX_COMPILER_ID STREQUAL "
   return()
 endif()
 
-# The packet path crosses these libraries, so they are compiled for link-time optimization. That is
-# off, because the project's -fno-lto disables the linker plugin. It would save 2% of a ToR's user
-# time; remove that option here once the kill tests pass without it. See journal/edge-pipeline.md.
+# The libraries of the packet path.
 set(modules
   base wire custody runtime gateway link routing balance transport switch scheduler emulation)
 foreach(module ${modules})
-  target_compile_options(suvi_${module} PRIVATE -O3 -flto -ffat-lto-objects -fno-plt)
+  target_compile_options(suvi_${module} PRIVATE -O3 -fno-plt)
 endforeach()
-target_compile_options(suvi_daemon PRIVATE -flto -ffat-lto-objects -fno-plt)
-target_link_options(suvi-switch PRIVATE -flto=auto)
+target_compile_options(suvi_daemon PRIVATE -fno-plt)
 
 # Equal code addresses in all switches save 3% of the reference swing's CPU time; see
 # journal/process-layout.md. It is off because a switch parses hosts' frames, often as root, and
