@@ -68,6 +68,7 @@ Real processes at half the load, three alternating runs of 10 s on three cores o
 |---|---|---|---|
 | Before | 81.0, 79.7, 81.1 | 1.9 to 3.1 | 30 to 45 |
 | Now | 84.2, 86.3, 85.9 | 0.3 to 1.6 | 2 to 13 |
+| Now, on 32 quiet cores | 86.3, 84.8, 85.2 | 0.1 to 1.4 | 6 to 10 |
 
 ## Wrong guesses
 
