@@ -34,7 +34,11 @@ That a send with more packets behind it shows a backlog. Any batch with two pack
 ## Cost
 
 A host that sends at its line rate without a break, and met no congestion before its ToR's outage, now has the lower class for 20 times the outage instead of 4. That matters only if other traffic arrives on its links meanwhile.
-Above 95% load, a backlog still outlasts the bound.
+**Open:** from 95% load on, a backlog still outlasts the bound, since headers take a part of the spare rate. The offer of 500 P above had ended too early to show that. With one of 2,200 P (one seed):
+
+| Load, % | 93 | 95 | 97 |
+|---|---|---|---|
+| Delay without the pause; with it, P | 2.2; 5.9 | 4.0; 42 | 38; 67 |
 
 ## A congested destination
 

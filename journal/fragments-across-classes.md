@@ -88,8 +88,11 @@ All apply only to a channel with an unresolved fragment, so other traffic is unc
 | `FragmentRackTest`'s random scenarios: 2 to 10 hosts, outages of classes, loss, restarts of both ToRs, `egress_buffer` from 32. Simulated | 120 of 120 seeds failed | 0 of 3,000 |
 | `test_fragment_faults.py`, 12 s each, kernel hosts | 16 of 20 runs failed; the seven that were read had 2 to 5 reassembly failures | 0 of 40 |
 
-**Limits:** the receiver still discards a datagram that the host itself spreads: within a class, or by pausing within it for longer than the timeout beside 64 fragments of another class. Three constructions were not seen in any run. A port that uses the
-addresses of two owners counts as one sender at the ingress, and as two at the gate. A flow can have two datagrams open in two classes on two connections, and the ingress then orders them. The reserve is finite.
+**Limits:** the receiver still discards a datagram that the host itself spreads: within a class, or by pausing within it for longer than the timeout beside 64 fragments of another class. Two constructions were not seen in any run.
+A flow can have two datagrams open in two classes on two connections, and the ingress then orders them. The reserve is finite.
+
+**Open:** a port that uses the addresses of two owners counts as one sender at the ingress, and as two at the gate. Each source's rest then waits behind the other's held packets, in one queue. With a full grant, nothing moves until `hold_timeout`, and a datagram is then lost;
+the earlier rule ended that wait at the gate's timeout. In a directed simulation it takes 120 held fragments with an `egress_buffer` of 32, and 3,000 with the default, where 1,000 pass. None of 12 random scenarios showed it. The ingress would have to queue by owner, or a record name its port.
 
 **The lone fragment stays.** The wait for it is the wait for a paused host, and until that host goes on nothing tells them apart. About one campaign seed in 1,000 to 10,000 is late for it: 50982, 77000554, 77001044, 95016261, 95018194, 95026802 and 78000959; of `slow-checks`, 3 in 1,000.
 Counting the timeout from the datagram's latest fragment, instead of from the first held packet, would spare only waits for old datagrams.

@@ -68,7 +68,7 @@ This is a model's review. Runs are simulated unless they say real, and the real 
 | `balance` fails after a tenfold slowdown | The system | [The load alternates](bugs/load-alternates-between-slowed-links.md): `test_balance_holds_on_uplinks_that_are_slowed_tenfold` | Fixed |
 | `balance` fails beside delayed or lossy links | The system | [Fixed in part](bugs/slow-hops-were-not-balanced.md): `test_balance_holds_among_unequal_delays` | Known issue among [unequal delays](bugs/unequal-delays-leave-a-link-full.md) |
 | `balance` fails at a probe fallback | The system | `BalanceHoldsAmongDelaySpikesThatCauseAProbeFallback` | Known issue |
-| 30 P to leave a failed detour | The system | Fixed: `FailedDetourIsLeftInTimeAfterADelaySpike` | Fixed, also for [three outages at once](bugs/deferred-flood-hides-dead-end.md) |
+| 30 P to leave a failed detour | The system | Fixed: `FailedDetourIsLeftInTimeAfterADelaySpike` | Known issue for [three outages on a long detour](bugs/deferred-flood-hides-dead-end.md) |
 | A healed link carries traffic into a dead end | The system | Fixed: `ShortCutAfterADelaySpikeRevivesNoFailedPath` | Limit removed |
 | Beside 90% loss, traffic returns to a dead hop | The system | Fixed: `CutLinkStaysUnusedBesideALinkThatHasJustBecomeVeryLossy` | Limit removed |
 | `order` fails if the only path loses over 95% | The system | At 98%, 2 of 12 seeds end the run while packets are held. No timeout can tell that from a hang, since the gaps have no bound | [Fixed](bugs/run-ends-while-tors-hold-packets.md) |

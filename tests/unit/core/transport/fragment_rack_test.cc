@@ -1,5 +1,7 @@
 // Several hosts of one rack send one host fragmented datagrams in several classes, so that the
 // packets which the FragmentGate holds of one share channels with those that it awaits of another.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "core/transport/class_test_fixture.h"
@@ -45,6 +47,9 @@ class RackOfSenders : public ClassTest {
     SelectHost(port);
     SendPackets(traffic_class, /*flow_hash=*/1 + port * kTrafficClassCount + traffic_class, count);
   }
+
+  // As if the first host had the others' addresses among its `sources`, and sent all packets.
+  void ShareFirstPort() { is_port_shared_ = true; }
 
   // As if the ingress ToR had a configuration that gives the source addresses to no host.
   void ChangeIngressNetwork() { source_.process->context.config.addresses.network ^= 1 << 16; }
@@ -115,7 +120,7 @@ class RackOfSenders : public ClassTest {
 
   void TestBody() override {}
   void SelectHost(HostPortIndex port) {
-    source_port_ = port;
+    source_port_ = is_port_shared_ ? 0 : port;
     source_address_ = source_.config.addresses.GetHostAddress({0, port});
   }
   void FinishAllDatagrams() {
@@ -125,6 +130,7 @@ class RackOfSenders : public ClassTest {
   }
 
   std::vector<PerClass<Stream>> streams_;
+  bool is_port_shared_ = false;
   uint16_t last_id_ = 0;
   // The port and the identification, by packet number.
   std::map<int, std::pair<HostPortIndex, uint16_t>> fragments_;
@@ -157,6 +163,14 @@ TEST(FragmentRackTest, TwoInterruptedDatagramsPassFullGrantsAndEgressBuffers) {
   RackOfSenders rack(2, 32);
   rack.InterruptTwoDatagrams(1, 240);
   FinishTwoDatagrams(rack);
+}
+
+// The ingress ToR queues the two sources as one sender. Both wait until hold_timeout.
+TEST(KnownIssueTest, InterruptedDatagramsOfTwoOwnersOnOnePortAreReassembled) {
+  RackOfSenders rack(2, 32);
+  rack.ShareFirstPort();
+  rack.InterruptTwoDatagrams(1, 240);
+  EXPECT_NONFATAL_FAILURE(FinishTwoDatagrams(rack, 70'000ms), "max_distance");
 }
 
 TEST(FragmentRackTest, TwoInterruptedDatagramsPassFullSequenceWindows) {

@@ -1,5 +1,6 @@
 // A failure costs only the traffic that needs the failed part.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "lab/sim/test_fabric.h"
 #include "lab/sim/traffic_driver.h"
@@ -109,6 +110,15 @@ TEST(FaultIsolationTest, LongLastingBacklogDelaysNoUnaffectedFlow) {
         MeasureUnaffectedFlowDelay(0.95, "0.02,pause,tor-1-0,\n0.1,resume,tor-1-0,", 500ms, seed);
     EXPECT_LE(ToSeconds(delay), max_seconds) << seed;
   }
+}
+
+// The offer lasts for 26 times the outage after its end, and the lower class for 20.
+TEST(KnownIssueTest, BacklogThatOutlastsItsLowerClassDelaysNoUnaffectedFlow) {
+  const double max_seconds =
+      ToSeconds(MeasureUnaffectedFlowDelay(0.95, "", 2200ms) + kMaxExtraDelay);
+  const double delay_seconds = ToSeconds(
+      MeasureUnaffectedFlowDelay(0.95, "0.02,pause,tor-1-0,\n0.1,resume,tor-1-0,", 2200ms));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay_seconds, max_seconds), "delay_seconds");
 }
 
 // Six flows to tor-1 keep both uplinks full. The flow to tor-2 has only one of them, and is one of

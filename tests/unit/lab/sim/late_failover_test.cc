@@ -175,21 +175,32 @@ links: ["a:b", "a:d", "a:z", "d:b", "d:x", "d:y", "x:b", "y:b", "z:b", "x:z", "y
   EXPECT_FALSE(hops.contains(/*port=*/1));
 }
 
-// The detours have three links. The hashes keep packets arriving at d, and only those show that a
-// detour ends there.
-TEST(LateFailoverTest, LongerDetourIsLeftInTimeAfterThreeOutagesAtItsLastSwitchAmongDelaySpikes) {
+// The detours have three links, and only a packet that arrives at d shows that one ends there.
+uint64_t CountLatePacketsOnLongerDetour(const std::string& policy, HostIndex flow_count) {
   std::vector<SteadyFlow> flows;
-  for (HostIndex index = 0; index < 64; ++index)
+  for (HostIndex index = 0; index < flow_count; ++index)
     flows.push_back({0, 1 + index % 8, 0.008 + 0.0001 * index});
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 1}, {name: b, hosts: 8}, {name: c}, {name: d}, {name: v}, {name: w},
            {name: x}, {name: y}, {name: z}]
 links: ["a:b", "a:c", "c:d", "a:w", "w:z", "d:b", "d:x", "d:y", "x:b", "y:b", "z:b", "x:z", "y:z",
         "x:y", "w:x", "w:y", "a:v", "v:x", "v:z", "c:v", "c:w"])",
-                                     {"policy=ecmp"}),
+                                     {"policy=" + policy}),
                       flows);
   CutThreeLinksAmongDelaySpikes(fabric);
-  EXPECT_EQ(fabric.CountPackets("a:c", 100 * kProbePeriod), 0);
+  return fabric.CountPackets("a:c", 100 * kProbePeriod);
+}
+
+// The hashes keep packets arriving at d.
+TEST(LateFailoverTest, LongerDetourIsLeftInTimeAfterThreeOutagesAtItsLastSwitchAmongDelaySpikes) {
+  EXPECT_EQ(CountLatePacketsOnLongerDetour("ecmp", 64), 0);
+}
+
+TEST(KnownIssueTest, LongerDetourIsLeftInTimeWithoutAPacketAtItsDeadEnd) {
+  uint64_t late_count = 0;
+  for (HostIndex flow_count = 4; flow_count <= 64; flow_count += 4)
+    late_count += CountLatePacketsOnLongerDetour("suvi", flow_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
 }
 
 struct MapLagOptions {
