@@ -3,6 +3,51 @@
 The simulator's hosts and network are ideal in ways that Linux is not, and `suvi run` shares assumptions with the switch. So
 `tests/independent/` is written from the manual alone. This file has what it found, and its earlier results.
 
+## Release 0.5.0: `415dadfc` to `b5f68716`
+
+A model that wrote none of the code followed the manual from a clean clone, and then checked the promises with its own hosts. Its scripts are not in the repository.
+It ran on 5 cores of a machine with a load average of 80 to 300, on Linux 7.3. Its machines are namespaces on a bridge, with a key and an MTU of 1,500.
+
+The demo, the README's experiment, namespaces, a gateway host, classes and every procedure for machines worked as written. The manual lacked some first steps and definitions, and half of the rule for `balance`.
+
+Stream hosts and namespaces send each other UDP over IPv4 and IPv6, in fixed and changing classes, with GSO and in datagrams of up to 60,000 bytes. The namespaces also send TCP. Each datagram is recorded at both ends, and each byte verified.
+Links have 1 Mbit/s to 10 Gbit/s, though the cores carry only about 2 Gbit/s in all. The faults are kills, pauses, wipes, cuts, loss and delay; machines that crash, pause, lose their carrier or MTU,
+are throttled, partitioned or replaced, or return empty; and `restart`, `drain` and `apply` beside those. Before the last battery there were 227 runs, with 170 million datagrams and 7,886 faults and commands.
+
+The last battery, on `b5f68716`, has 28 scenarios, 18,055,158 datagrams and TCP messages, and 559 faults and commands:
+
+| Promise | Result | Evidence |
+|---|---|---|
+| In order, once and unchanged | Held | 24 runs, among them fast links, overload, several machines, moved switches, random settings and a ring |
+| No loss; losses only within the exceptions | Held | 19 runs, with outages of up to 4.3 s; 5 with wipes, long outages or lost machines |
+| Accounting; no hang | Held | All 24. Where machines lost their counters, only the sum of `accepted` is checked |
+| The same on `reference`, at 1 Mbit/s | Held | 1,497,533 datagrams, 23 faults |
+| Failover; a dead rack delays no others | Held | 4 faults; 0.5 periods. The period is 50 ms, and no neighbor is watched |
+| Balance | Held | One case: uplinks of 8 and 20 Mbit/s both carry 60% |
+| Priority and minimum share | Held | A stream host and a namespace |
+| Runs keep each header field | Held | Packets of one flow whose other fields vary |
+| Fallback | Held | By two scenarios of `tests/independent` |
+| No loop | Held | By Suvi's own checker, with every packet sampled |
+
+The checker finds one injected loss, duplicate, swap or changed packet in a record. It also fails with `unsafe_disable_ordering`, and after a wipe that it is not told of.
+
+Not exercised: separate machines, delay or reordering in the underlay, herding, 4 million flows, QEMU, containers, memory limits, killed holders, moved prefixes, older kernels and users other than root.
+
+| Finding | Outcome |
+|---|---|
+| As `apply` changed the class rules, the last fragments of a TAP host's datagram overtook the first, and once a whole datagram another. It showed once among the random faults, and then in 8 of 13 runs of repeated `apply`; never without fragments | Fixed in `5ab84851`: 0 of 9 runs |
+| After a real partition of over `hold_timeout`, `suvi report` failed `order` and `accounting` | Fixed in `40b03f10`: both are `not_exercised` |
+| The README's experiment printed that `balance` passed with 0 windows judged | Reworded in `8facbc01` |
+| On one overloaded core, a UDP flow of a TAP host gets nothing for seconds: 4.8 to 7.5 s with fragments in several classes, 3.0 s in one class, and 2.3 s without fragments. Stream hosts see 0.1 s. With the hosts on that core too, it was about 9 s | Open. A slow reader explains only the last figure |
+| Kills of a ToR left a host's class counters off by up to 34 packets; the totals were exact | The manual now says so. The check allows 256 for each kill |
+
+The check did not find the loss of IPv4 datagrams across classes and restarts that was then a known issue, although it sends such traffic. Its own mistakes:
+
+- It took ECN marks for changed packets, and merged TCP segments of under 8 bytes, which Linux splits differently, for lost ones.
+- A packet socket received loopback traffic before it was bound, which looked like duplicates.
+- It allowed no loss at `netns delete`. The rest of a run is lost then, as the manual says, and `unread` counted it.
+- A flow that changes its class every three packets waits a round trip each time. Its delays of over 10 s first looked like stalls.
+
 ## Port holders, pausable TAP ports and heartbeats: `4e8e7e5d` to `be468116`
 
 A check written from the manual alone, by a model that wrote none of this code. It ran on 4 cores of a machine with a load average of 75 to 160, on Linux 7.3.
