@@ -65,6 +65,15 @@ Taking a prefix from an attached host missed 1 s: it could answer its last packe
 
 The command's main thread needs 0.3 s of CPU time before the first update, of which no part is over a fifth, and 0.05 s afterwards. With the wait of 0.5 s, that leaves the target at best barely met.
 
+It has not been shown to be met. Three alternating runs of two rounds each had 32 cores, from which the hypervisor took much time, and every change missed 1 s:
+
+| | Taking the prefix, s | The other changes, s | Stolen time in each run, s |
+|---|---|---|---|
+| Before (415dadfc) | 1.68 to 1.85; in one run, an `apply` failed | 1.0 to 3.1 | 582, 92, 115 |
+| After | 1.43 to 1.71 | 1.2 to 6.4 | 339, 181, 126 |
+
+A switch that gets no core for 5 s fails the `apply`, whatever `--timeout` is.
+
 ## Waves of handovers
 
 A new setting needs a new process in each switch, and most of a handover is the watch that follows it. `PlanHandoverWaves` groups independent switches. Their processes still start one after another, which keeps the transaction in one thread, and are then watched together. A new `hold_timeout` on `reference` takes 29.6 s, or 36 ms for each switch (one run, with a watch of 3 P and a round trip); the watches alone would take about 250 s in sequence.
@@ -80,6 +89,8 @@ At 70% load, with two uplinks for each rack and P = 20 ms, a rotation's longest 
 | 10 P (chosen) | 12.8, 7.2, 7.6, 11.2, 6.6, 9.4; the benchmark: 12.2, 12.8, 6.7 | 14.5 s |
 
 Handovers still missed the target in about half of the rotations, and lost nothing. Keys now [change in the process](#keys-in-the-running-process), but a new setting still takes this path. `restart` drains a transit switch before its handover, and `apply` does not; that is the next thing to try. It needs leases that end separately, since `EndDrains` would also end those of removed links.
+
+I had assumed that these gaps need real timing, but the simulator shows them. With one handover after another at 70% load, 13 of 20 seeds exceed 10 P, with up to 16.6 P (simulated); that is the expected failure `ConsecutiveHandoversUnderLoadPauseNoHostForTenPeriods`. Nine changes of `hold_timeout` on real processes had gaps of 4.7 to 9.2 P.
 
 ## Keys in the running process
 
