@@ -64,6 +64,8 @@ OutageLog::OutageLog(const Evidence& evidence)
       has_timeout_loss_[loss.rack] = true;
     }
   }
+  for (size_t rack = 0; rack < crashes_.size(); ++rack)
+    hold_timeout_ranges_.push_back(evidence.GetHoldTimeoutRange(rack));
   AddCrashes();
   for (const PathChange& change : ListPathChanges(evidence)) path_changes_.push_back({change, {}});
 }
@@ -146,7 +148,7 @@ bool OutageLog::HasPartition(RackId source, RackId destination, Interval count_t
 }
 
 Duration OutageLog::GetMaxHoldTime(RackId source) const {
-  return evidence_.GetHoldTimeoutRange(source).second + kMaxQueueTime;
+  return hold_timeout_ranges_[source].second + kMaxQueueTime;
 }
 
 std::vector<Interval> OutageLog::ListHostStalls(RackId source, RackId destination) const {
@@ -156,9 +158,15 @@ std::vector<Interval> OutageLog::ListHostStalls(RackId source, RackId destinatio
   const auto is_timeout = [&](const LossRecord& loss) {
     return loss.rack == source && loss.reason == LossReason::kHoldTimeout;
   };
-  if (machine == fabric.machines.end() || std::ranges::none_of(fabric.losses, is_timeout))
-    return {};
-  std::vector<Interval> stalls = machine->host_stalls;
+  if (machine == fabric.machines.end()) return {};
+  // The exact test reads all snapshots, and a busy machine has hundreds of short stalls.
+  const Duration min_timeout =
+      std::min(hold_timeout_ranges_[source].first, hold_timeout_ranges_[destination].first);
+  std::vector<Interval> stalls;
+  std::ranges::copy_if(
+      machine->host_stalls, std::back_inserter(stalls),
+      [&](const Interval& stall) { return stall.end - stall.begin >= min_timeout; });
+  if (stalls.empty() || std::ranges::none_of(fabric.losses, is_timeout)) return {};
   std::erase_if(stalls, [&](const Interval& stall) {
     return stall.end - stall.begin < std::min(evidence_.GetHoldTimeout(source, stall),
                                               evidence_.GetHoldTimeout(destination, stall));

@@ -107,6 +107,8 @@ class OutageLog {
   std::vector<Duration> final_stop_times_;
   // Indexed by RackId: whether its ToR gave up packets after hold_timeout.
   std::vector<bool> has_timeout_loss_;
+  // Indexed by RackId: the least and the greatest hold_timeout of the whole run.
+  std::vector<std::pair<Duration, Duration>> hold_timeout_ranges_;
   // Each with the searches of the state after it.
   std::vector<std::pair<PathChange, SharedSearches>> path_changes_;
   // Keyed by the source.

@@ -7,6 +7,8 @@ namespace {
 constexpr size_t kMaxEntriesPerPoll = 1024;
 // The ToRs are asked about this many polls to a silent machine.
 constexpr size_t kMaxRecordedPollCount = 32;
+// A pass over more flows has its own thread: hosts that stall for hold_timeout lose packets.
+constexpr size_t kMaxInlineFlowCount = 1 << 20;
 
 }  // namespace
 
@@ -243,7 +245,15 @@ void DependencyTracker::HandleSilence(uint32_t machine, Duration now, Duration s
   // A cancellation is final, and dependent flows can end much later than their earliest ends.
   if (flows_.has_dependencies() && silence < 2 * silence_timeout()) return;
   if (!earliest_ends_) {
-    earliest_ends_ = ComputeEarliestEnds(topology_, flows_, graph_, placement_.host_machines);
+    if (!future_ends_.valid()) {
+      const std::launch policy =
+          flows_.size() > kMaxInlineFlowCount ? std::launch::async : std::launch::deferred;
+      future_ends_ = std::async(policy | std::launch::deferred, [this] {
+        return ComputeEarliestEnds(topology_, flows_, graph_, placement_.host_machines);
+      });
+    }
+    if (future_ends_.wait_for(Duration::zero()) == std::future_status::timeout) return;
+    earliest_ends_ = future_ends_.get();
   }
   EarliestEnds& ends = *earliest_ends_;
   const auto is_overdue = [&](EventIndex event) {

@@ -16,6 +16,7 @@
 #include <atomic>
 #include <deque>
 #include <functional>
+#include <future>
 #include <mutex>
 
 #include "base/random.h"
@@ -140,6 +141,7 @@ class DependencyTracker {
   std::vector<FlowIndex> cancelled_flows_;
   uint64_t cancelled_flow_count_ = 0;
   // Computed when first needed.
+  std::future<EarliestEnds> future_ends_;
   std::optional<EarliestEnds> earliest_ends_;
   // Until then, a fault or a backlog can have held up every answer.
   Duration earliest_silence_time_;
