@@ -18,9 +18,9 @@
 //   {"command": "inspect_map"}
 //     The FabricMap: {"switches": [{"label": N, "address": N, "is_drained": B, "rack_count": N,
 //     "host_count": N, "sequence": N, "generation": N, "digest": N, "is_changing": B, "links":
-//     [{"neighbor": LABEL, "grade": N},
-//     ...]}, ...]}. A grade is the LinkGrade that this end of the link has flooded. A link can also
-//     have "is_formerly_drained": true.
+//     [NEIGHBOR_LABEL, GRADE, IS_FORMERLY_DRAINED, ...]}, ...]}. A grade is the LinkGrade that this
+//     end of the link has flooded. The array is flat, because the switch forwards nothing
+//     meanwhile.
 //   {"command": "drain_by_proxy", "switches": [{"label": N, "is_drained": B,
 //    "links_in_service": [[NEIGHBOR_LABEL, B], ...]}, ...]}
 //     Calls FabricMap::FloodDrainsByProxy for each, and responds {"has_changed": B}.
@@ -62,6 +62,9 @@
 #include "base/units.h"
 
 namespace suvi {
+
+// In the response to inspect_map.
+inline constexpr size_t kMapValuesPerLink = 3;
 
 inline constexpr const char* kSwitchProgramName = "suvi-switch";
 inline constexpr const char* kHolderProcessName = "suvi-holder";

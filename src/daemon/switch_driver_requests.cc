@@ -35,13 +35,14 @@ nlohmann::json FormatMapJson(const FabricMap& map) {
   nlohmann::json switches = nlohmann::json::array();
   for (const FabricMap::Node& node : map.nodes()) {
     if (!node.is_known) continue;
-    nlohmann::json links = nlohmann::json::array();
+    nlohmann::json::array_t links;
+    links.reserve(kMapValuesPerLink * node.edges.size());
     const PortSet marked_ports = map.FindFormerlyDrainedPorts(map.GetNodeIndex(node.label));
     for (const FabricMap::Edge& edge : node.edges) {
-      const bool is_marked = marked_ports.contains(links.size());
-      links.push_back(
-          {{"neighbor", map.nodes()[edge.node].label}, {"grade", node.GetOwnGrade(edge)}});
-      if (is_marked) links.back()["is_formerly_drained"] = true;
+      const bool is_marked = marked_ports.contains(links.size() / kMapValuesPerLink);
+      links.emplace_back(map.nodes()[edge.node].label);
+      links.emplace_back(node.GetOwnGrade(edge));
+      links.emplace_back(is_marked);
     }
     switches.push_back({{"label", node.label},
                         {"address", node.placement.address},
@@ -51,10 +52,12 @@ nlohmann::json FormatMapJson(const FabricMap& map) {
                         {"sequence", map.flooder().SumSequences(node.label)},
                         {"generation", node.revision.generation},
                         {"digest", uint32_t{node.revision.digest}},
-                        {"is_changing", node.revision.is_changing != 0},
-                        {"links", std::move(links)}});
+                        {"is_changing", node.revision.is_changing != 0}});
+    switches.back()["links"] = std::move(links);
   }
-  return {{"switches", std::move(switches)}};
+  nlohmann::json response;
+  response["switches"] = std::move(switches);
+  return response;
 }
 
 nlohmann::json FormatPortJson(const HostPortIo& host_port, SharedState state, size_t port) {

@@ -450,17 +450,28 @@ def test_link_that_another_machine_has_removed_is_no_path(make_fabric: MakeFabri
     first.run("drain", "tor-1:agg-0")
 
 
-def is_down_in_map(fabric: Fabric, owner: str, rack: int) -> bool:
-    """Whether the map of the switch `owner` shows a link of the ToR of `rack` as down."""
-    down_grade = 4
+def request_map(fabric: Fabric, owner: str) -> str:
     directory = Path(fabric.query("status")["directory"])
     label = json.loads((directory / f"{owner}.json").read_text())["label"]
     with socket.socket(socket.AF_UNIX) as connection:
         connection.connect(str(directory / f"c{label}.sock"))
         connection.sendall(b'{"command": "inspect_map"}\n')
-        entries = json.loads(connection.makefile().readline())["switches"]
-    return any(link["grade"] >= down_grade
-               for entry in entries if entry["label"] == rack for link in entry["links"])
+        return connection.makefile().readline()
+
+
+def is_down_in_map(fabric: Fabric, owner: str, rack: int) -> bool:
+    """Whether the map of the switch `owner` shows a link of the ToR of `rack` as down."""
+    down_grade = 4
+    entries = json.loads(request_map(fabric, owner))["switches"]
+    return any(grade >= down_grade
+               for entry in entries if entry["label"] == rack for grade in entry["links"][1::3])
+
+
+def test_map_response_has_no_object_for_each_link(fabric: Fabric) -> None:
+    """A switch forwards nothing while it builds them, and `large` has 98,304 link ends."""
+    response = request_map(fabric, "tor-0-0")
+    switch_count = len(json.loads(response)["switches"])
+    assert switch_count > 1 and response.count("{") == 1 + switch_count
 
 
 def test_link_of_a_stopped_machine_is_drained(make_fabric: MakeFabric) -> None:

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "daemon/daemon_interface.h"
 
 namespace suvi {
 namespace {
@@ -55,13 +56,14 @@ FabricView ParseMap(const Fabric& fabric, const nlohmann::json& map) {
     view[*id].host_count = entry.at("host_count");
     view[*id].revision = {entry.at("generation").get<uint32_t>(),
                           entry.at("digest").get<uint32_t>(), entry.at("is_changing").get<bool>()};
-    for (const nlohmann::json& end : entry.at("links")) {
-      const std::optional<SwitchId> neighbor = fabric.labels().FindSwitch(end.at("neighbor"));
+    const nlohmann::json& links = entry.at("links");
+    for (size_t index = 0; index < links.size(); index += kMapValuesPerLink) {
+      const std::optional<SwitchId> neighbor = fabric.labels().FindSwitch(links.at(index));
       if (const auto link = neighbor ? FindLink(topology, *id, *neighbor) : std::nullopt) {
         const size_t port = topology.links[*link].GetPort(*id);
-        view[*id].flooded_grades[port] = end.at("grade");
-        view[*id].link_ends[port] = ConvertGrade(end.at("grade"));
-        view[*id].is_formerly_drained[port] = end.contains("is_formerly_drained");
+        view[*id].flooded_grades[port] = links.at(index + 1);
+        view[*id].link_ends[port] = ConvertGrade(links.at(index + 1));
+        view[*id].is_formerly_drained[port] = links.at(index + 2).get<bool>();
       }
     }
   }
@@ -240,9 +242,16 @@ void EraseRemovedRacks(const Fabric& fabric, const std::vector<SwitchId>& ids,
     size_t& host_count = host_counts[topology.switches[other].endpoint.address];
     host_count = std::max(host_count, (*view)[other].host_count);
   }
+  // Racks that are in the same files share a search, under the smallest rack count among those.
+  std::set<size_t> rack_counts = {SIZE_MAX};
+  for (const SwitchConditions& conditions : *view) rack_counts.insert(conditions.rack_count);
+  std::map<std::pair<LinkEndPredicate, size_t>, std::set<SwitchId>> searches;
   std::erase_if(racks, [&](RackId rack) {
     const auto is_joined = [&](LinkEndPredicate is_usable) {
-      return FindJoinedSwitches(topology, *view, is_usable, ids, rack + 1).contains(rack);
+      const size_t rack_count = *rack_counts.upper_bound(rack);
+      const auto [search, is_new] = searches.try_emplace({is_usable, rack_count});
+      if (is_new) search->second = FindJoinedSwitches(topology, *view, is_usable, ids, rack_count);
+      return search->second.contains(rack);
     };
     // A machine reconfigures its switches only after it has stopped the removed ToRs.
     const auto machine = host_counts.find(topology.switches[rack].endpoint.address);
