@@ -102,15 +102,39 @@ def test_slight_impairment_is_not_named(tmp_path: Path, action: str, value: str)
     assert flow["cause"] == "fabric link"
 
 
-@pytest.mark.long_running
-def test_lossy_last_link_and_tors_with_custody_are_named(tmp_path: Path) -> None:
-    flows, options = ["a,0,0,4,1000000"], ["--set=hold_timeout=1s"]
-    faults = ["0.2,cut,tor-0-0:agg-0-0,", "0.2,set-loss,tor-0-0:agg-0-1,0.99"]
+@pytest.mark.parametrize("loss_fraction", [0.99, 0.9999])
+def test_lossy_last_link_is_named(tmp_path: Path, loss_fraction: float) -> None:
+    """A shorter flow can complete at 99% loss, depending on which datagrams are lost."""
+    flows, options = ["a,0,0,4,10000000"], ["--set=hold_timeout=500ms"]
+    faults = ["0.2,cut,tor-0-0:agg-0-0,", f"0.2,set-loss,tor-0-0:agg-0-1,{loss_fraction}"]
     control = read_run(simulate(tmp_path / "control", flows, faults[:1], options))
     assert not control["incomplete_flows"]
     run = read_run(simulate(tmp_path / "run", flows, faults, options))
     assert run["incomplete_flows"][0]["detail"].startswith("set-loss tor-0-0:agg-0-1")
-    assert "after draining, at tor-0-0" in str(run["promises"]["accounting"]["violations"])
+
+
+@pytest.mark.parametrize("loss_start_s, expected_detail", [(0, "no logged fault"),
+                                                           (1.1, "set-loss tor-0-0:agg-0-0")])
+def test_lossy_link_beside_an_intact_path_is_named_only_if_it_lost_a_copy(
+        tmp_path: Path, loss_start_s: float, expected_detail: str) -> None:
+    directory = simulate(tmp_path / "run", ["a,1,0,4,1000000"],
+                         [f"{loss_start_s},set-loss,tor-0-0:agg-0-0,0.9999", "1.3,pause,tor-1-0,"])
+    assert read_run(directory)["incomplete_flows"][0]["detail"].startswith("pause tor-1-0")
+    evidence = json.loads((directory / "evidence.json").read_text())
+    # Without the pause, only the lossy link can explain the incomplete flow.
+    del evidence["fabric"]["faults"][1:]
+    (directory / "evidence.json").write_text(json.dumps(evidence))
+    assert read_run(directory)["incomplete_flows"][0]["detail"].startswith(expected_detail)
+
+
+def test_tors_with_custody_are_named(tmp_path: Path) -> None:
+    directory = simulate(tmp_path / "run", ["a,0,0,4,100000"])
+    evidence = json.loads((directory / "evidence.json").read_text())
+    evidence["fabric"]["totals"]["final_in_custody"] = 2
+    evidence["fabric"]["custody_racks"] = [0, 2]
+    (directory / "evidence.json").write_text(json.dumps(evidence))
+    assert ("2 packets are still in custody after draining, at tor-0-0, tor-1-0"
+            in read_run(directory)["promises"]["accounting"]["violations"])
 
 
 def test_ratio_of_sums_is_labeled_as_of_all_jobs(tmp_path: Path) -> None:

@@ -5,6 +5,9 @@
 namespace suvi {
 namespace {
 
+// From this loss on, a link can be silent for hold_timeout.
+constexpr double kMinSilentLossFraction = 0.95;
+
 bool IsInForce(const Incident& incident, Duration time, Duration margin = {}) {
   return incident.begin <= time && time - margin < incident.end;
 }
@@ -24,6 +27,10 @@ FaultTimeline::FaultTimeline(const Topology& topology, std::span<const Incident>
     if (!is_failure && incident.kind != IncidentKind::kUnplannedPause) continue;
     incidents_[std::minmax({incident.target, incident.peer.value_or(incident.target)})].push_back(
         &incident);
+    if (is_failure && incident.fault.action == FaultAction::kSetLoss &&
+        incident.fault.value >= kMinSilentLossFraction) {
+      heavy_losses_.push_back(&incident);
+    }
     if (!is_failure || !StopsTraffic(incident)) continue;
     failures_.push_back(&incident);
     change_times_.insert(change_times_.end(), {incident.begin, incident.end});
@@ -86,18 +93,33 @@ const Incident* FaultTimeline::FindOutage(RackPair racks, Duration time) {
   }
   if (racks.source == racks.destination) return nullptr;
   const auto [entry, is_new] = separations_.try_emplace({racks, GetEpoch(time)});
-  if (is_new) entry->second = FindSeparation(racks, time);
+  if (is_new) entry->second = FindSeparation(failures_, racks, time);
   return entry->second;
 }
 
-const Incident* FaultTimeline::FindSeparation(RackPair racks, Duration time) const {
+const Incident* FaultTimeline::FindLossyLastLink(RackPair racks, Duration begin) const {
+  if (heavy_losses_.empty() || racks.source == racks.destination) return nullptr;
+  std::vector<const Incident*> failures = failures_;
+  failures.insert(failures.end(), heavy_losses_.begin(), heavy_losses_.end());
+  for (const Incident* failure : failures) {
+    if (failure->end <= begin) continue;
+    const Incident* last = FindSeparation(failures, racks, std::max(failure->begin, begin));
+    if (last != nullptr && !StopsTraffic(*last)) return last;
+  }
+  return nullptr;
+}
+
+const Incident* FaultTimeline::FindSeparation(std::span<const Incident* const> failures,
+                                              RackPair racks, Duration time) const {
   std::vector<const Incident*> active;
-  std::ranges::copy_if(failures_, std::back_inserter(active),
+  std::ranges::copy_if(failures, std::back_inserter(active),
                        [&](const Incident* failure) { return IsInForce(*failure, time); });
   const auto has_path = [&](size_t failure_count) {
     FabricState state(topology_);
     for (const Incident* failure : std::span(active).first(failure_count)) {
-      state.Apply(failure->fault);
+      Fault fault = failure->fault;
+      if (fault.action == FaultAction::kSetLoss) fault.action = FaultAction::kCut;
+      state.Apply(fault);
     }
     return state.ComputeDistances(racks.source)[racks.destination] != FabricState::kUnreachable;
   };

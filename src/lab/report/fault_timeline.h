@@ -39,6 +39,8 @@ class FaultTimeline {
                                                Duration time) const;
   // The stop of one of the two ToRs, or the failure that left no path between them.
   const Incident* FindOutage(RackPair racks, Duration time);
+  // A loss of 95% or more on the last link between the racks, at `begin` or later, or null.
+  [[nodiscard]] const Incident* FindLossyLastLink(RackPair racks, Duration begin) const;
   // What faults have taken from the hop at which `wire` carries traffic of `racks`: from all wires
   // at the same distance on their shortest paths. A wire beside those paths has replaced them all.
   CapacityLoss MeasureHopLoss(WireIndex wire, RackPair racks, Duration time);
@@ -61,11 +63,13 @@ class FaultTimeline {
   [[nodiscard]] Target GetTarget(WireIndex wire) const;
   // Counts the instants up to `time` at which a failure began or ended.
   [[nodiscard]] size_t GetEpoch(Duration time) const;
-  [[nodiscard]] const Incident* FindSeparation(RackPair racks, Duration time) const;
+  [[nodiscard]] const Incident* FindSeparation(std::span<const Incident* const> failures,
+                                               RackPair racks, Duration time) const;
 
   const Topology& topology_;
   // In order of begin, as are the values of `incidents_`.
   std::vector<const Incident*> failures_;
+  std::vector<const Incident*> heavy_losses_;
   std::map<Target, std::vector<const Incident*>> incidents_;
   std::vector<Duration> change_times_;
   // Caches.

@@ -301,9 +301,11 @@ const Incident* DelayAnalyzer::FindLossFault(const FlowResult& flow, std::string
       CreateLocator(flow.source, flow.destination, GetFlowIdKey(flow_id), flow.traffic_class,
                     {flow.start, end})
           .FindLastLoss();
-  return loss && loss->fault != nullptr && loss->fault->fault.action == FaultAction::kSetLoss
-             ? loss->fault
-             : nullptr;
+  if (loss && loss->fault != nullptr && loss->fault->fault.action == FaultAction::kSetLoss) {
+    return loss->fault;
+  }
+  // A link that is removed before any copy is resent leaves no recorded loss.
+  return faults_.FindLossyLastLink(racks, flow.start);
 }
 
 }  // namespace suvi

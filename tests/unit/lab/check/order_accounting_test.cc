@@ -268,7 +268,8 @@ TEST_F(DeliveryTest, AccountingFailsOnFrameThatWasNeverAccepted) {
 TEST_F(DeliveryTest, AccountingFailsOnPacketLeftInCustody) {
   ++run.records.hosts[0].sent_packets;
   run.GetCounters("tor-0-0").accepted.Add();
-  EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("1 packets are still in custody"));
+  EXPECT_THAT(Judge(Promise::kAccounting),
+              FailsWith("1 packets are still in custody after draining, at tor-0-0"));
 }
 
 TEST_F(DeliveryTest, CustodyOfDeadTorCountsAsUnconfirmed) {
