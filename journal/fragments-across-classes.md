@@ -91,11 +91,31 @@ All apply only to a channel with an unresolved fragment, so other traffic is unc
 **Limits:** the receiver still discards a datagram that the host itself spreads: within a class, or by pausing within it for longer than the timeout beside 64 fragments of another class. Two constructions were not seen in any run.
 A flow can have two datagrams open in two classes on two connections, and the ingress then orders them. The reserve is finite.
 
-**Open:** a port that uses the addresses of two owners counts as one sender at the ingress, and as two at the gate. Each source's rest then waits behind the other's held packets, in one queue. With a full grant, nothing moves until `hold_timeout`, and a datagram is then lost;
-the earlier rule ended that wait at the gate's timeout. In a directed simulation it takes 120 held fragments with an `egress_buffer` of 32, and 3,000 with the default, where 1,000 pass. None of 12 random scenarios showed it. The ingress would have to queue by owner, or a record name its port.
-
 **The lone fragment stays.** The wait for it is the wait for a paused host, and until that host goes on nothing tells them apart. About one campaign seed in 1,000 to 10,000 is late for it: 50982, 77000554, 77001044, 95016261, 95018194, 95026802 and 78000959; of `slow-checks`, 3 in 1,000.
 Counting the timeout from the datagram's latest fragment, instead of from the first held packet, would spare only waits for old datagrams.
+
+## Two owners on one port
+A port can send from the addresses of several owners, as with `sources`. The ingress counted it as one sender, and the gate as two. Each source's rest then waited behind the other's held packets until `hold_timeout`, and a datagram was lost.
+In a directed simulation that took 120 held fragments with an `egress_buffer` of 32, and 3,000 with the default.
+
+| Option | Outcome |
+|---|---|
+| A record names its port, and the gate counts by that | Not built. It costs every record a byte. And one owner's fragments in the awaited class would pass the other's open datagram without limit |
+| The ingress queues by owner | Not built. Every packet needs a lookup, a port gains a share for each owner, and a [prefix move](prefix-moves.md) gives one flow two queues |
+| **The queue stays by port, and the packet beyond the grant is chosen by port and owner** | It is that owner's oldest, so it passes only other source addresses. `ClassOrder` already counts fragments by address, so the choice scans no queue |
+
+**Wrong guess:** that this suffices. Held packets also fill the port's ingress buffer, and then the awaited fragment is still in the host's port, behind one of the other owner. So a report without news moves 16 packets' bytes to the hold buffer,
+if the port is paused with an unread fragment of that class, and one of its owners has fragments only in other classes. A port with one owner never meets that condition.
+
+| Failed scenarios, simulated | Before | With the choice by owner | With the hold buffer too |
+|---|---|---|---|
+| The two directed tests, with the rest in custody | 2 of 2 | 0 | 0 |
+| A saturated port whose 2 to 4 owners alternate within their datagrams: seeds that stall for 10 s | 10 of 12 | 5 of 12 | 0 of 60 |
+| The random scenarios, with 2 or 3 owners on each port | Some of 24 | 0 of 24 | 0 of 1,000 |
+
+**Cost:** a channel without a `ClassOrder` no longer sends a packet beyond its grant, and an IPv6 fragment no longer earns one. No held packet waits for either.
+
+**Limits:** the second remedy needs room in the port's hold buffer. The saturated port used at most 2.7 of its 269 MB in 60,000 fragments, and 8.6 MB in a million (four of the worst seeds); no bound is proved. No kernel host was run with two owners.
 
 ## Results
 Real processes, 20 Mbit/s links, 6 s, a kernel as the receiver; one run each. The flows offer 30 Mbit/s each, in datagrams of 8 KB unless stated.

@@ -25,8 +25,9 @@ bool IsOrphan(const Packet& packet) {
   return packet.is_fragment && packet.flow_hash == kOrphanFlowHash;
 }
 
-std::pair<Ipv4Address, TrafficClass> GetCountKey(const Packet& fragment) {
-  return {GetSourceAddress(fragment.ip_packet()).ipv4(), fragment.traffic_class};
+std::tuple<Ipv4Address, TrafficClass, HostPortIndex> GetCountKey(const Packet& fragment) {
+  return {GetSourceAddress(fragment.ip_packet()).ipv4(), fragment.traffic_class,
+          fragment.source_port};
 }
 
 // Visits the keys of the sets that `packet` belongs to.
@@ -85,10 +86,21 @@ bool ClassOrder::TryActivate(Packet* packet) {
 std::map<uint32_t, uint32_t> ClassOrder::GetFragmentBits(const AddressPlan& addresses) const {
   std::map<uint32_t, uint32_t> bits;
   for (const auto& [key, count] : fragment_counts_) {
-    const HostIndex source = FindSender(addresses, IpAddress(key.first));
-    bits[GetFragmentGroup(source)] |= GetFragmentBit(source, key.second);
+    const auto& [address, traffic_class, port] = key;
+    const HostIndex source = FindSender(addresses, IpAddress(address));
+    bits[GetFragmentGroup(source)] |= GetFragmentBit(source, traffic_class);
   }
   return bits;
+}
+
+std::map<PortAndOwner, ClassSet> ClassOrder::GetFragmentClasses(
+    const AddressPlan& addresses) const {
+  std::map<PortAndOwner, ClassSet> classes;
+  for (const auto& [key, count] : fragment_counts_) {
+    const auto& [address, traffic_class, port] = key;
+    classes[{port, FindSender(addresses, IpAddress(address))}] |= GetClassBit(traffic_class);
+  }
+  return classes;
 }
 
 void ClassOrder::Activate(const Packet& packet) {

@@ -8,6 +8,9 @@
 
 namespace suvi {
 
+// A host port, and the FindSender of a source address. FragmentGate holds packets by the latter.
+using PortAndOwner = std::pair<HostPortIndex, HostIndex>;
+
 // Keeps flows in order across the channels to one destination host, which are independent. It
 // exists only while that host has channels of several classes.
 //
@@ -38,6 +41,9 @@ class ClassOrder {
 
   // The GetFragmentBit of each active IPv4 fragment, by GetFragmentGroup.
   [[nodiscard]] std::map<uint32_t, uint32_t> GetFragmentBits(const AddressPlan& addresses) const;
+  // The classes in which each has active IPv4 fragments.
+  [[nodiscard]] std::map<PortAndOwner, ClassSet> GetFragmentClasses(
+      const AddressPlan& addresses) const;
 
   // Whether TakeReadyPackets may return any.
   [[nodiscard]] bool has_changed() const { return has_changed_; }
@@ -76,8 +82,8 @@ class ClassOrder {
   void RemoveWaitingCount(const Packet& packet);
 
   std::unordered_map<uint64_t, Entry> entries_;
-  // The active IPv4 fragments, by source address and class.
-  std::map<std::pair<Ipv4Address, TrafficClass>, uint32_t> fragment_counts_;
+  // The active IPv4 fragments, by source address, class and host port.
+  std::map<std::tuple<Ipv4Address, TrafficClass, HostPortIndex>, uint32_t> fragment_counts_;
   // In the order of their acceptance.
   PacketQueue waiting_;
   bool has_changed_ = false;

@@ -20,7 +20,6 @@ class FairQueue {
 
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] size_t size() const { return size_; }
-  [[nodiscard]] bool has_fragment() const { return !behind_fragment_.empty(); }
 
   void Push(Packet* packet) {
     ++size_;
@@ -47,6 +46,40 @@ class FairQueue {
       Activate(bucket);
     }
     return front;
+  }
+
+  // Like Pop on a queue of only the packets for which `predicate` holds; null if there are none.
+  // `predicate` must have one value for all packets of a source address.
+  template <typename Predicate>
+  Packet* PopIf(Predicate predicate) {
+    if (empty()) return nullptr;
+    if (predicate(*front())) return Pop();
+    for (size_t count = active_count_; count > 0; --count) {
+      const uint16_t bucket = TakeActiveBucket();
+      Packet* match = nullptr;
+      Packet* packet = lists_[bucket].front;
+      is_active_[bucket] = false;
+      while (packet != nullptr) {
+        Packet* current = std::exchange(packet, packet->next);
+        if (match == nullptr && predicate(*current)) {
+          match = current;
+        } else {
+          PushToBucket(current);
+        }
+      }
+      if (match == nullptr) continue;
+      --size_;
+      return match;
+    }
+    Packet* previous = nullptr;
+    for (Packet* packet = behind_fragment_.front(); packet != nullptr; packet = packet->next) {
+      if (predicate(*packet)) {
+        --size_;
+        return previous == nullptr ? PopFragment() : behind_fragment_.RemoveAfter(previous);
+      }
+      previous = packet;
+    }
+    return nullptr;
   }
 
   // The packet that Pop returns next. The queue must not be empty.

@@ -210,9 +210,8 @@ void IngressChannel::SetTarget(Incarnation target) {
 Packet* IngressChannel::PopNewPacket() {
   const bool is_exempt = std::exchange(has_exempt_packet_, false);
   if (NeedsAnswer()) return queue_.ExtractPacketsQueuedBy(path_.answer_deadline, 1).front();
-  if (is_exempt && queue_.HasFragmentFrom(GetSender(exempt_port_)))
-    return queue_.PopPacketFrom(GetSender(exempt_port_));
-  return queue_.Pop();
+  Packet* packet = is_exempt ? PopExemptPacket() : nullptr;
+  return packet != nullptr ? packet : queue_.Pop();
 }
 
 void IngressChannel::SendNewPacket() {

@@ -249,7 +249,13 @@ class IngressChannel {
 
   void HandleReportWithSentFragments(const Ack& ack, TimePoint echoed_send_time, bool has_news);
   void CloseSequenceGap(uint64_t reported_end);
-  void ChooseExemptPort();
+  [[nodiscard]] HostIndex FindOwner(const Packet& packet) const {
+    return FindSender(context_.config.addresses, GetSourceAddress(packet.ip_packet()));
+  }
+  void ChooseExemptSource(const std::map<PortAndOwner, ClassSet>& fragment_classes);
+  void MakeRoomForUnreadFragments(const std::map<PortAndOwner, ClassSet>& fragment_classes);
+  // Null if the exempt source has no queued packet.
+  Packet* PopExemptPacket();
   Packet* PopNewPacket();
   void SendRequest(const DataHeader& header);
   // By GetFragmentGroup.
@@ -302,7 +308,8 @@ class IngressChannel {
   bool has_unused_answer_ = false;
   // The channel is in RackPath::deferred_ports, and has sent nothing since.
   bool is_request_deferred_ = false;
-  // The next packet is that of exempt_port_, and needs no grant. The port stays for its turn.
+  // The next packet is that of exempt_port_ and exempt_owner_, and needs no grant. They stay for
+  // their turn.
   bool has_exempt_packet_ = false;
   HostPortIndex exempt_port_ = 0;
   uint16_t egress_mtu_ = kMaxHostMtu;
@@ -333,6 +340,8 @@ class IngressChannel {
   SentQueue sent_;
   // Their packets, with all those of a run.
   uint32_t sent_count_ = 0;
+  // See has_exempt_packet_. It fills padding here.
+  HostIndex exempt_owner_ = 0;
   IntrusiveQueue<Packet, &Packet::next_unreceived> unreceived_;
   uint64_t last_fragment_ = 0;
   std::bitset<kFlowBucketCount> has_tail_;

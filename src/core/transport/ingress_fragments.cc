@@ -3,10 +3,12 @@
 // The gate holds one source's packets until a fragment of another class has come. That class's
 // channel can have held packets of a second source, which waits for the first channel in turn.
 //
-// Invariant: a port's fragment reaches the egress ToR, whatever other ports' packets are held
-// there. Held packets keep `base` where it is, and use the grant and the sequence window. So:
+// Invariant: a source's fragment reaches the egress ToR, whatever other sources' packets are held
+// there. The gate's source is the owner of the address, and one port can use those of several. Held
+// packets keep `base` where it is, and use the grant and the sequence window. So:
 //
-// - A port that has a queued fragment and no sent packet may send one packet beyond both.
+// - Each port and owner with a queued fragment and no sent packet may send one packet beyond both.
+// - A paused port goes on while an owner's fragment may wait in it behind another's held packets.
 // - A restored channel does not wait for its old packets to be resolved.
 // - The grant for retransmissions counts from the oldest packet that has not arrived.
 //
@@ -20,6 +22,8 @@ namespace {
 
 // A tenth of the gate's usual timeout or less.
 constexpr int kRequestPeriods = 10;
+// MakeRoomForUnreadFragments admits this many full packets of a port for each report.
+constexpr size_t kUnreadPacketCount = 16;
 
 }  // namespace
 
@@ -35,7 +39,11 @@ void IngressChannel::HandleReportWithSentFragments(const Ack& ack, TimePoint ech
     for (const AckRun& run : std::span(ack.runs).first(ack.run_count)) end += run.length;
     CloseSequenceGap(end);
   }
-  if (!has_news && unreceived_.empty() && !CanSendNewPacket()) ChooseExemptPort();
+  // Without a class order there is no other channel, so no held packet waits for this one.
+  if (has_news || !unreceived_.empty() || class_order_ == nullptr) return;
+  const auto fragment_classes = class_order_->GetFragmentClasses(context_.config.addresses);
+  MakeRoomForUnreadFragments(fragment_classes);
+  if (!CanSendNewPacket()) ChooseExemptSource(fragment_classes);
 }
 
 // Ingress::Restore leaves a gap, since it does not know the channel's next sequence. But each used
@@ -47,18 +55,47 @@ void IngressChannel::CloseSequenceGap(uint64_t reported_end) {
   identity_.next_sequence = std::max(sent_end, reported_end);
 }
 
-void IngressChannel::ChooseExemptPort() {
+// An owner whose fragments are all in other classes may wait for one of this class, which the
+// packets of the port's other owners keep out of the ingress buffer.
+void IngressChannel::MakeRoomForUnreadFragments(
+    const std::map<PortAndOwner, ClassSet>& fragment_classes) {
+  const ClassSet own_class = GetClassBit(traffic_class_);
+  std::bitset<kMaxHostsPerRack> has_present_owner;
+  std::bitset<kMaxHostsPerRack> has_absent_owner;
+  for (const auto& [source, classes] : fragment_classes)
+    ((classes & own_class) != 0 ? has_present_owner : has_absent_owner)[source.first] = true;
+  const HostIndex destination = context_.config.addresses.GetHostIndex(destination_);
+  accounts_.ForEach([&](HostPortIndex port, Account& account) {
+    if (!has_present_owner[port] || !has_absent_owner[port] ||
+        ledger_.HasCapacity(port, traffic_class_, account) ||
+        (router_.GetUnreadFragmentClasses(port, destination) & own_class) == 0) {
+      return;
+    }
+    ledger_.Hold(port, traffic_class_, account, /*is_stalled=*/false,
+                 account.held_size + kUnreadPacketCount * context_.limits.host_mtu);
+  });
+}
+
+void IngressChannel::ChooseExemptSource(const std::map<PortAndOwner, ClassSet>& fragment_classes) {
   if (queue_.empty() || identity_.next_sequence - GetBase() >= kSequenceWindow) return;
-  std::bitset<kMaxHostsPerRack> has_sent_packet;
-  sent_.ForEach([&](const Packet& packet) { has_sent_packet[packet.source_port] = true; });
-  const size_t port_count = context_.config.host_ports.size();
-  for (size_t offset = 1; offset <= port_count; ++offset) {
-    const auto port = static_cast<HostPortIndex>((exempt_port_ + offset) % port_count);
-    if (has_sent_packet[port] || !queue_.HasFragmentFrom(GetSender(port))) continue;
-    exempt_port_ = port;
-    has_exempt_packet_ = true;
-    return;
+  std::set<PortAndOwner> sources;
+  for (const auto& [source, classes] : fragment_classes) {
+    if ((classes & GetClassBit(traffic_class_)) != 0) sources.insert(source);
   }
+  sent_.ForEach([&](const Packet& packet) {
+    sources.erase({packet.source_port, FindOwner(packet)});
+  });
+  if (sources.empty()) return;
+  const auto next = sources.upper_bound({exempt_port_, exempt_owner_});
+  std::tie(exempt_port_, exempt_owner_) = next != sources.end() ? *next : *sources.begin();
+  has_exempt_packet_ = true;
+}
+
+// It passes only packets of other source addresses, and so of other flows, also if prefixes move.
+Packet* IngressChannel::PopExemptPacket() {
+  return queue_.PopPacketFrom(GetSender(exempt_port_), [&](const Packet& packet) {
+    return FindOwner(packet) == exempt_owner_;
+  });
 }
 
 // The rest of a datagram can also wait in its host's port, behind other classes or a pause.

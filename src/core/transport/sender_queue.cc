@@ -80,25 +80,22 @@ PacketQueue SenderQueue::ExtractPacketsQueuedBy(TimePoint time, size_t max_count
   return packets;
 }
 
-bool SenderQueue::HasFragmentFrom(HostIndex host) {
-  bool has_fragment = false;
-  short_queue_.ForEach(
-      [&](const Packet& packet) { has_fragment |= packet.sender == host && packet.is_fragment; });
-  if (has_fragment || long_queue_ == nullptr) return has_fragment;
-  ClassifyPackets();
-  const Sender* sender = long_queue_->FindLink(host);
-  return sender != nullptr && sender->flows.has_fragment();
-}
-
-Packet* SenderQueue::PopPacketFrom(HostIndex host) {
-  --size_;
+Packet* SenderQueue::PopPacketFrom(HostIndex host,
+                                   const std::function<bool(const Packet&)>& predicate) {
   Packet* previous = nullptr;
   for (Packet* packet = short_queue_.front(); packet != nullptr; packet = packet->next) {
-    if (packet->sender == host) return short_queue_.RemoveAfter(previous);
+    if (packet->sender == host && predicate(*packet)) {
+      --size_;
+      return short_queue_.RemoveAfter(previous);
+    }
     previous = packet;
   }
+  if (long_queue_ == nullptr) return nullptr;
   ClassifyPackets();
-  Packet* packet = long_queue_->FindLink(host)->flows.Pop();
+  Sender* host_sender = long_queue_->FindLink(host);
+  Packet* packet = host_sender != nullptr ? host_sender->flows.PopIf(predicate) : nullptr;
+  if (packet == nullptr) return nullptr;
+  --size_;
   long_queue_->eligible.ExtractIf([](const Sender& sender) { return sender.flows.empty(); });
   if (size_ == short_queue_.size()) DestroyLongQueue();
   return packet;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <forward_list>
+#include <functional>
 
 #include "core/transport/fair_queue.h"
 
@@ -65,9 +66,8 @@ class SenderQueue {
   [[nodiscard]] bool HasPacketQueuedBy(TimePoint time) const;
   PacketQueue ExtractPacketsQueuedBy(TimePoint time, size_t max_count);
 
-  [[nodiscard]] bool HasFragmentFrom(HostIndex host);
-  // Returns the host's next packet, out of turn and without credit. It must have one.
-  Packet* PopPacketFrom(HostIndex host);
+  // As FairQueue::PopIf on the packets of `host`, out of turn and without credit.
+  Packet* PopPacketFrom(HostIndex host, const std::function<bool(const Packet&)>& predicate);
 
   // For prefetching: the packet that Pop most likely returns next, or null.
   [[nodiscard]] const Packet* PredictNextPacket() const {

@@ -1,7 +1,5 @@
 // Several hosts of one rack send one host fragmented datagrams in several classes, so that the
 // packets which the FragmentGate holds of one share channels with those that it awaits of another.
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "core/transport/class_test_fixture.h"
@@ -24,8 +22,10 @@ class RackOfSenders : public ClassTest {
     SetReverseRoute();
   }
 
+  using ClassTest::RestartEgress;
   using ClassTest::RestartIngress;
   using ClassTest::RunFor;
+  using ClassTest::SetReverseRoute;
 
   // Continues the host's open datagram of that class, and begins others of `datagram_size`.
   void SendFragments(HostPortIndex port, TrafficClass traffic_class, int count, int datagram_size) {
@@ -36,6 +36,7 @@ class RackOfSenders : public ClassTest {
       const bool is_last = stream.index + 1 == stream.size;
       AcceptFragment(traffic_class, traffic_class, stream.id, stream.index++, is_last);
       fragments_[packet_number_] = {port, stream.id};
+      hosts_[packet_number_] = port;
     }
     ingress().Poll();
   }
@@ -45,11 +46,23 @@ class RackOfSenders : public ClassTest {
   }
   void SendWholePackets(HostPortIndex port, TrafficClass traffic_class, int count) {
     SelectHost(port);
+    for (int index = 1; index <= count; ++index) hosts_[packet_number_ + index] = port;
     SendPackets(traffic_class, /*flow_hash=*/1 + port * kTrafficClassCount + traffic_class, count);
   }
 
-  // As if the first host had the others' addresses among its `sources`, and sent all packets.
-  void ShareFirstPort() { is_port_shared_ = true; }
+  // As if each of the first `port_count` hosts had others' addresses among its `sources`, and sent
+  // their packets.
+  void SharePorts(size_t port_count) { port_count_ = port_count; }
+  bool HasCapacity(HostPortIndex host, TrafficClass traffic_class) {
+    return ingress().ledger().HasCapacity(host % port_count_, traffic_class);
+  }
+  void WaitForCapacity(HostPortIndex host, TrafficClass traffic_class) {
+    for (int count = 0; count < 400 && !HasCapacity(host, traffic_class); ++count) RunFor(1ms);
+    EXPECT_TRUE(HasCapacity(host, traffic_class));
+  }
+  void SetUnreadClasses(ClassSet classes) {
+    source_.process->router.unread_fragment_classes = classes;
+  }
 
   // As if the ingress ToR had a configuration that gives the source addresses to no host.
   void ChangeIngressNetwork() { source_.process->context.config.addresses.network ^= 1 << 16; }
@@ -75,7 +88,7 @@ class RackOfSenders : public ClassTest {
       for (int step = draw(8); step >= 0; --step) {
         const auto port = static_cast<HostPortIndex>(draw(host_count));
         const auto traffic_class = static_cast<TrafficClass>(draw(kTrafficClassCount));
-        if (!ingress().ledger().HasCapacity(port, traffic_class)) continue;
+        if (!HasCapacity(port, traffic_class)) continue;
         const int count = 1 + draw(draw(2) == 0 ? 10 : 400);
         draw(5) == 0 ? SendWholePackets(port, traffic_class, count)
                      : SendFragments(port, traffic_class, count, 2 + draw(44));
@@ -94,6 +107,32 @@ class RackOfSenders : public ClassTest {
     for (int count = 0; count < 400 && numbers_.size() < packet_number_; ++count) RunFor(100ms);
   }
 
+  // Each class of the first port is a FIFO, in which the hosts' addresses alternate within their
+  // datagrams. The ToR reads it only while it has capacity.
+  void RunSaturatedPort(uint32_t seed) {
+    std::mt19937 random(seed);
+    SharePorts(1);
+    SetUnreadClasses(kAllClasses);
+    writes_per_step_ = 1 + random() % 100;
+    const uint32_t mean_burst_size = 1 + random() % 100;
+    PerClass<HostPortIndex> hosts = {};
+    for (TimePoint progress_time = now_; packet_number_ < 60'000; RunFor(1ms)) {
+      ASSERT_LT(now_ - progress_time, 10'000ms);
+      for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+        for (int count = 0; count < 100 && HasCapacity(0, index); ++count) {
+          if (random() % mean_burst_size == 0) hosts[index] = random() % streams_.size();
+          SendFragments(hosts[index], index, 1, static_cast<int>(2 + random() % 44));
+          progress_time = now_;
+        }
+      }
+      ASSERT_LT(ingress().ledger().held_size(), limits().hold_buffer_size / 10);
+    }
+    FinishAllDatagrams();
+    SetUnreadClasses(0);
+    writes_per_step_ = 200;
+    for (int count = 0; count < 400 && numbers_.size() < packet_number_; ++count) RunFor(100ms);
+  }
+
   // Linux discards a datagram if the distance between two of its fragments exceeds 64.
   void ExpectAllReassembled() const {
     EXPECT_EQ(numbers_.size(), packet_number_);
@@ -108,6 +147,7 @@ class RackOfSenders : public ClassTest {
       max_distance = std::max(max_distance, position - std::exchange(last_position, position));
     }
     EXPECT_LE(max_distance, 64);
+    ExpectOrderAroundFragments();
   }
 
  private:
@@ -119,8 +159,16 @@ class RackOfSenders : public ClassTest {
   };
 
   void TestBody() override {}
+  // A host has one flow of whole packets in each class, and nothing of it may cross a fragment.
+  void ExpectOrderAroundFragments() const {
+    std::vector<PerClass<int>> last_numbers(streams_.size());
+    for (size_t index = 0; index < numbers_.size(); ++index) {
+      const int number = numbers_[index];
+      ASSERT_LT(std::exchange(last_numbers[hosts_.at(number)][classes_[index]], number), number);
+    }
+  }
   void SelectHost(HostPortIndex port) {
-    source_port_ = is_port_shared_ ? 0 : port;
+    source_port_ = port % port_count_;
     source_address_ = source_.config.addresses.GetHostAddress({0, port});
   }
   void FinishAllDatagrams() {
@@ -130,10 +178,12 @@ class RackOfSenders : public ClassTest {
   }
 
   std::vector<PerClass<Stream>> streams_;
-  bool is_port_shared_ = false;
+  size_t port_count_ = kMaxHostsPerRack;
   uint16_t last_id_ = 0;
   // The port and the identification, by packet number.
   std::map<int, std::pair<HostPortIndex, uint16_t>> fragments_;
+  // The owner of the source address, by packet number.
+  std::map<int, HostPortIndex> hosts_;
 };
 
 void FinishTwoDatagrams(RackOfSenders& rack, Duration duration = 3000ms) {
@@ -165,12 +215,61 @@ TEST(FragmentRackTest, TwoInterruptedDatagramsPassFullGrantsAndEgressBuffers) {
   FinishTwoDatagrams(rack);
 }
 
-// The ingress ToR queues the two sources as one sender. Both wait until hold_timeout.
-TEST(KnownIssueTest, InterruptedDatagramsOfTwoOwnersOnOnePortAreReassembled) {
+TEST(FragmentRackTest, InterruptedDatagramsOfTwoOwnersOnOnePortAreReassembled) {
   RackOfSenders rack(2, 32);
-  rack.ShareFirstPort();
+  rack.SharePorts(1);
   rack.InterruptTwoDatagrams(1, 240);
-  EXPECT_NONFATAL_FAILURE(FinishTwoDatagrams(rack, 70'000ms), "max_distance");
+  FinishTwoDatagrams(rack);
+}
+
+TEST(FragmentRackTest, InterruptedDatagramsOfTwoOwnersOnOnePortOutlastRestarts) {
+  RackOfSenders rack(2, 32);
+  rack.SharePorts(1);
+  rack.InterruptTwoDatagrams(1, 240);
+  rack.FinishDatagram(0, kBulkClass);
+  rack.FinishDatagram(1, kTrainingClass);
+  rack.RestartIngress();
+  rack.RestartEgress();
+  rack.SetReverseRoute();
+  FinishTwoDatagrams(rack);
+}
+
+// In the port, the rest of the first host's datagram waits behind 60 fragments of the second.
+TEST(FragmentRackTest, InterruptedDatagramsOfTwoOwnersOnAPausedPortAreReassembled) {
+  for (const std::optional<uint32_t> egress_buffer : {std::optional<uint32_t>(), {32}}) {
+    RackOfSenders rack(2, egress_buffer);
+    rack.SharePorts(1);
+    rack.InterruptTwoDatagrams(1, 120);
+    rack.SetUnreadClasses(kAllClasses);
+    while (rack.HasCapacity(0, kTrainingClass)) rack.SendFragments(0, kTrainingClass, 6, 6);
+    while (rack.HasCapacity(1, kBulkClass)) rack.SendFragments(1, kBulkClass, 6, 6);
+    for (int count = 0; count < 60; ++count) {
+      rack.WaitForCapacity(1, kBulkClass);
+      rack.SendFragments(1, kBulkClass, 1, 6);
+    }
+    rack.WaitForCapacity(0, kBulkClass);
+    rack.FinishDatagram(0, kBulkClass);
+    rack.WaitForCapacity(1, kTrainingClass);
+    FinishTwoDatagrams(rack, 10'000ms);
+  }
+}
+
+TEST(FragmentRackTest, RandomDatagramsOfSeveralOwnersOnASaturatedPortAreReassembled) {
+  for (uint32_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    RackOfSenders rack(2 + seed % 3, seed % 2 == 0 ? std::optional<uint32_t>() : 32);
+    rack.RunSaturatedPort(seed);
+    rack.ExpectAllReassembled();
+  }
+}
+
+TEST(FragmentRackTest, PortWithOneOwnerStaysPausedByItsHeldPackets) {
+  RackOfSenders rack(2, std::nullopt);
+  rack.InterruptTwoDatagrams(1, 120);
+  rack.SetUnreadClasses(kAllClasses);
+  while (rack.HasCapacity(0, kTrainingClass)) rack.SendFragments(0, kTrainingClass, 6, 6);
+  rack.RunFor(1000ms);
+  EXPECT_FALSE(rack.HasCapacity(0, kTrainingClass));
 }
 
 TEST(FragmentRackTest, TwoInterruptedDatagramsPassFullSequenceWindows) {
@@ -228,14 +327,24 @@ TEST(FragmentRackTest, LateDatagramIsAwaitedWhileOtherHostsKeepTheHeldChannelBus
   rack.ExpectAllReassembled();
 }
 
-TEST(FragmentRackTest, RandomDatagramsAreReassembledAmongOutagesLossesAndRestarts) {
+void RunRandomScenarios(bool shares_ports) {
   for (uint32_t seed = 0; seed < 24; ++seed) {
     SCOPED_TRACE(seed);
-    RackOfSenders rack(std::array{2, 3, 10}[seed % 3],
+    const uint32_t host_count = std::array{2, 3, 10}[seed % 3];
+    RackOfSenders rack(host_count,
                        std::array<std::optional<uint32_t>, 4>{{{}, {}, 32, 300}}[seed % 4]);
+    if (shares_ports) rack.SharePorts(host_count / 2);
     rack.RunRandomScenario(seed);
     rack.ExpectAllReassembled();
   }
+}
+
+TEST(FragmentRackTest, RandomDatagramsAreReassembledAmongOutagesLossesAndRestarts) {
+  RunRandomScenarios(/*shares_ports=*/false);
+}
+
+TEST(FragmentRackTest, RandomDatagramsOfSeveralOwnersOnEachPortAreReassembled) {
+  RunRandomScenarios(/*shares_ports=*/true);
 }
 
 }  // namespace
