@@ -6,9 +6,10 @@
 - **Wrong guesses:** that the hypervisor had stalled the switches, and then that the traffic hosts had. The order of the stalls refuted both.
 - **Test:** `test_map_response_has_no_object_for_each_link`.
 
-The same run showed two defects of the lab, which have no test, because they need millions of flows:
+The same run showed three defects of the lab. The first two have no test, because they need millions of flows:
 
 | Defect | Fix |
 |---|---|
 | When a machine fell silent, `run` passed over all 32 million flows under a lock. Its hosts stalled for 2 to 12 s, against at most 0.5 s without a silent machine, and a host that reads nothing for `hold_timeout` loses packets | Above a million flows the pass has its own thread |
 | The merge had not ended after 450 s: for each of 570,000 incomplete flows and each short stall of its hosts, it read all snapshots | Each rack's range of `hold_timeout` is computed once. Before that, it also searched the paths from each rack after each change; connected racks now share a search |
+| Both verdicts failed for a saturated machine whose hosts' threads were 4 s late at p99, because only a sleeping thread recorded the stalls, and it kept running | Each thread records its own. This one has a test: `test_stall_of_the_hosts_leaves_their_losses_undecided[stop_host_threads]` |

@@ -1,9 +1,12 @@
 """The verdicts of a `run` that is stopped for longer than hold_timeout."""
 
 import json
+import contextlib
+import ctypes
+import os
 import resource
 import signal
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import pytest
 from flow_runs import HEADER, read_summary, run_flows, write_file
@@ -12,8 +15,37 @@ from harness import TIMEOUT_S, Fabric, wait_until
 from test_last_path import wait_for_link_down
 
 
+@contextlib.contextmanager
+def stop_process(pid: int) -> Iterator[None]:
+    os.kill(pid, signal.SIGSTOP)
+    yield
+    os.kill(pid, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def stop_host_threads(pid: int) -> Iterator[None]:
+    """Stops the threads that have SCHED_BATCH, as a saturated core can."""
+    ptrace_detach, ptrace_seize, ptrace_interrupt, wait_all = 17, 0x4206, 0x4207, 0x40000000
+    ptrace = ctypes.CDLL(None).ptrace
+    thread_ids = [thread_id for thread_id in map(int, os.listdir(f"/proc/{pid}/task"))
+                  if os.sched_getscheduler(thread_id) == os.SCHED_BATCH]
+    assert thread_ids
+    for thread_id in thread_ids:
+        if ptrace(ptrace_seize, thread_id, None, None) != 0:
+            pytest.skip("needs ptrace")
+        assert ptrace(ptrace_interrupt, thread_id, None, None) == 0
+        os.waitpid(thread_id, wait_all)
+    try:
+        yield
+    finally:
+        for thread_id in thread_ids:
+            ptrace(ptrace_detach, thread_id, None, None)
+
+
+@pytest.mark.parametrize("stop_hosts", [stop_process, stop_host_threads])
 def test_stall_of_the_hosts_leaves_their_losses_undecided(
-        make_fabric: Callable[[], Fabric]) -> None:
+        make_fabric: Callable[[], Fabric],
+        stop_hosts: Callable[[int], contextlib.AbstractContextManager[None]]) -> None:
     fabric = make_fabric()
     start_graph(
         fabric,
@@ -24,9 +56,8 @@ def test_stall_of_the_hosts_leaves_their_losses_undecided(
     process = fabric.spawn("run", "--flows", flows, "--output-dir", fabric.directory)
     try:
         wait_until(lambda: fabric.get_totals()["accepted"] >= 100)
-        process.send_signal(signal.SIGSTOP)
-        wait_until(lambda: fabric.get_totals()["unconfirmed"]["hold_timeout"] > 0)
-        process.send_signal(signal.SIGCONT)
+        with stop_hosts(process.pid):
+            wait_until(lambda: fabric.get_totals()["unconfirmed"]["hold_timeout"] > 0)
         process.wait(timeout=40)
     finally:
         process.kill()

@@ -153,7 +153,7 @@ struct MachineEvidence {
   std::vector<UnderlayPeer> peers;
   // The sum of its worst host thread's late wake-up delays, as a share.
   double host_late_share = 0;
-  // When the process of its traffic hosts did not run.
+  // When the process of its traffic hosts, or one of their threads, did not run. They can overlap.
   std::vector<Interval> host_stalls;
 };
 

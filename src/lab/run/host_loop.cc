@@ -61,7 +61,10 @@ void HostLoop::Run(const std::stop_token& stop_token) {
     WaitForEvents(deadline);
 
     const TimePoint pass_time = GetMonotonicTime();
-    lateness_.Record(pass_time - std::min(std::max(deadline, interval_end), pass_time));
+    const Duration lateness = pass_time - std::min(std::max(deadline, interval_end), pass_time);
+    lateness_.Record(lateness);
+    if (lateness > kMinStallDuration)
+      stalls_.emplace_back(pass_time - lateness - batch_interval_, pass_time);
     interval_end = pass_time + batch_interval_;
     const bool is_timer = wait_start_time < deadline && deadline <= pass_time;
     scheduler.BeginBatch(pass_time, is_timer ? std::optional(pass_time - deadline) : std::nullopt);

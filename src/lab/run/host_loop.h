@@ -10,6 +10,8 @@
 
 namespace suvi {
 
+inline constexpr Duration kMinStallDuration = std::chrono::milliseconds(60);
+
 // The event loop of one thread's hosts. It wakes for input, for a host's deadline or for Wake, as
 // often as a BatchScheduler allows: system calls and wake-ups, not packets, are its cost.
 class HostLoop {
@@ -30,6 +32,10 @@ class HostLoop {
   [[nodiscard]] uint64_t sent_count() const { return sent_count_.Get(); }
   [[nodiscard]] uint64_t received_count() const { return received_count_.Get(); }
   [[nodiscard]] const DurationHistogram& lateness() const { return lateness_; }
+
+  // Call after Run. The intervals of over kMinStallDuration between the beginnings of two passes,
+  // without the time in which no pass was due.
+  [[nodiscard]] std::span<const std::pair<TimePoint, TimePoint>> stalls() const { return stalls_; }
 
  private:
   // Waits until `deadline` at most, and sets descriptors_ and deadlines_ from the events.
@@ -53,6 +59,7 @@ class HostLoop {
   Counter sent_count_;
   Counter received_count_;
   DurationHistogram lateness_;
+  std::vector<std::pair<TimePoint, TimePoint>> stalls_;
 };
 
 }  // namespace suvi

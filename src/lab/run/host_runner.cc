@@ -135,6 +135,15 @@ HostRecords HostRunner::Stop() {
   return records;
 }
 
+std::vector<Interval> HostRunner::ListStalls(TimePoint start_time) const {
+  std::vector<Interval> stalls;
+  for (const std::unique_ptr<HostLoop>& loop : loops_) {
+    for (const auto& [begin, end] : loop->stalls())
+      stalls.push_back({begin - start_time, end - start_time});
+  }
+  return stalls;
+}
+
 uint64_t HostRunner::GetSentCount() const {
   uint64_t count = 0;
   for (const std::unique_ptr<HostLoop>& loop : loops_) count += loop->sent_count();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lab/check/evidence.h"
 #include "lab/run/host_loop.h"
 #include "lab/run/worker_threads.h"
 #include "lab/workload/traffic_session.h"
@@ -21,6 +22,8 @@ class HostRunner {
   // Rethrows the exception of a thread that failed.
   void CheckThreads() { threads_.CountRunning(); }
   HostRecords Stop();
+  // Call after Stop. When some thread served none of its hosts, counted from `start_time`.
+  [[nodiscard]] std::vector<Interval> ListStalls(TimePoint start_time) const;
 
   [[nodiscard]] const TrafficSession& session() const { return session_; }
   void RecordHoldTimeout(Duration hold_timeout) { session_.RecordHoldTimeout(hold_timeout); }

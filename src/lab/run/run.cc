@@ -202,13 +202,13 @@ std::string FormatStatus(Duration elapsed, const TrafficProgress& progress,
 // Returns the intervals since `start_time` in which the process did not run. The calling thread
 // must do nothing else, since a wait for a lock or for output is no stall of the hosts.
 std::vector<Interval> RecordStalls(TimePoint start_time, const std::stop_token& stop_token) {
-  constexpr Duration kWakeInterval = std::chrono::milliseconds(20);
+  constexpr Duration kWakeInterval = kMinStallDuration / 3;
   std::vector<Interval> stalls;
   TimePoint previous_time = start_time;
   for (bool is_running = true; is_running;) {
     is_running = SleepUntil(previous_time + kWakeInterval, stop_token);
     const TimePoint now = GetMonotonicTime();
-    if (now - previous_time > 3 * kWakeInterval) {
+    if (now - previous_time > kMinStallDuration) {
       stalls.push_back({previous_time - start_time, now - start_time});
     }
     previous_time = now;
@@ -299,9 +299,11 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   const std::vector<FaultRecord> process_faults = process_monitor.ListFaults();
   FabricEvidence evidence = collector.Finish(GetMonotonicTime(), process_faults);
   stall_thread.Stop();
-  for (MachineEvidence& machine : evidence.machines) machine.host_stalls = stalls;
   evidence.capacity_increase = topology_monitor.capacity_increase();
   HostRecords records = hosts.Stop();
+  // A saturated core can starve a busy thread, and still run one that only sleeps.
+  std::ranges::copy(hosts.ListStalls(start_time), std::back_inserter(stalls));
+  for (MachineEvidence& machine : evidence.machines) machine.host_stalls = stalls;
   if (!HasSurvivingHolder(fabric, holder_pids)) {
     for (PortFailure& failure : records.port_failures) failure.was_held = false;
   }
