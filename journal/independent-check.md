@@ -48,6 +48,22 @@ The check did not find the loss of IPv4 datagrams across classes and restarts th
 - It allowed no loss at `netns delete`. The rest of a run is lost then, as the manual says, and `unread` counted it.
 - A flow that changes its class every three packets waits a round trip each time. Its delays of over 10 s first looked like stalls.
 
+### The TAP flow's gap does not show in virtual time
+
+The simulator has no TAP device. A trial called `SetHostCoalescing` for one of two senders in each of four racks, which makes the core treat that port as a TAP port. Each sender had 4 or 8 flows of unfragmented packets, in one class or three, and
+all switches shared one virtual core. About 40 combinations of rate, packet size, probe period, batch interval and duty cycle ran for up to 4 s each, with one seed. **Simulated,** the longest time without an arrival of a flow, in s:
+
+| Host links | Switches | Stream senders | TAP senders |
+|---|---|---|---|
+| 1 to 10 Gbit/s | Saturate the core | Up to 0.11 | Up to 0.32 |
+| 100 Mbit/s, three classes | Run one batch every 40 ms | 0.23 | The whole run of 4 |
+| 100 Gbit/s, with the same load | The same | 0.14 | 0.14 |
+| 100 Gbit/s | Saturate the core, or run every 40 or 100 ms | Up to 0.38 | The same to within 0.02 |
+
+The second row looked like the symptom, but is an artifact. A real TAP port dates its queued frames, and so needs a lookahead of only 100 µs. The simulator dates each frame at its read, so each batch takes only 100 µs of the link's traffic,
+and the lowest class rarely gets a turn. Where that lookahead exceeds the socket's buffer, the difference disappears. That simulated cause is not shown to be the real one, so the issue still has no expected failure.
+Fragments were not tried. The device's queues and the senders' socket buffers are not modeled.
+
 ## Port holders, pausable TAP ports and heartbeats: `4e8e7e5d` to `be468116`
 
 A check written from the manual alone, by a model that wrote none of this code. It ran on 4 cores of a machine with a load average of 75 to 160, on Linux 7.3.

@@ -166,4 +166,8 @@ The options are `runner outside --timeout-factor 2.5`, with `--factors 1,2,4 --d
 So 6 of 12 curves stay above 90% of their best, and the worst keeps 76%. Most of the low points have many resent copies and more memory, and the switches discard about as many copies as are resent.
 Those were probably duplicates of copies that were only late. What starts such a run was not traced. Memory on 32 cores is up to 1.7 times that of the table above; the change that added it was not searched for.
 
+**The expected failure** for the target of 90% is `GoodputKeepsNinetyPercentAtFourTimesTheCapacityOfTheCores`. **Simulated,** 39 scenarios of the campaign's `overload` variant have one core among seeds 24 to 83.
+At four times their best goodput, seeds 24 and 43 keep 82 and 80% of it, and the others 91% or more. The test takes seed 24 with a rounded load, and keeps 84%: it resends 12%, and the core is 83% busy.
+The simulated cause is not shown to be the real one. The simulator's small sockets can overflow, whereas no real socket did, and real runs resend at most 4.35%. No link goes down in the test, so it covers only the goodput.
+
 **A healthy fabric,** simulated, before and after this entry's changes: 28,521 and 28,656 instructions for each packet (+0.5%). The longest flows of all-reduce, all-to-all, permutation, incast and storage workloads on `small`, with three seeds each, changed by at most 0.4%. Real CPU time was not compared.

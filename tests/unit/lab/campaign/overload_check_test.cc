@@ -1,5 +1,6 @@
 #include "lab/campaign/overload_check.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "lab/campaign/violation.h"
@@ -27,6 +28,20 @@ TEST(OverloadCheckTest, SocketOverflowTakesNoLinkDown) {
 
 TEST(OverloadCheckTest, OverloadWithSocketOverflowsKeepsItsGoodput) {
   EXPECT_NO_THROW(CheckOverload(MeasureOverload(GenerateOverloadScenario(24))));
+}
+
+TEST(KnownIssueTest, GoodputKeepsNinetyPercentAtFourTimesTheCapacityOfTheCores) {
+  // The offered rate at which MeasureOverload finds this scenario's best goodput, rounded.
+  constexpr double kBestOfferedRate = 149'536;
+  const OverloadScenario scenario = GenerateOverloadScenario(24);
+  const LoadResult best = MeasureLoad(scenario, kBestOfferedRate);
+  const LoadResult overloaded = MeasureLoad(scenario, 4 * best.goodput);
+  fmt::print("best: {}\noverloaded: {}\n", FormatLoadResult(best), FormatLoadResult(overloaded));
+  // The cores, and not the links, limit the best run.
+  ASSERT_GT(best.cpu_utilization, 0.85);
+  // The expected failure must not hide a collapse.
+  ASSERT_GT(overloaded.goodput, 0.75 * best.goodput);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(overloaded.goodput, 0.9 * best.goodput), "overloaded.goodput");
 }
 
 }  // namespace
