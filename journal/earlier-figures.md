@@ -352,3 +352,20 @@ This is the mean resident memory of the switches that never restart:
 | Network model | 1,500 | 98.3% | 76% |
 | `--simulate-option=--machine-model` | 1,572 | 97.5% | 78% |
 | `--speedup 2000 --seeds 100`: 20 to 100 Gbit/s | 996 | 98.0% | 70% |
+
+## The main job, on later builds before 0.5.0
+
+[three-versions.md](three-versions.md) has the release's figures.
+
+| Command | Figure | 0.4.0 | Now | Target |
+|---|---|---|---|---|
+| `bench/training_beside_storage.py --seeds 31,32,33 --duration 2` | Median step beside a checkpoint and a rebuild / alone | | 1.05 to 1.10 | 1.10 |
+| | The worst step; the RPCs' p99 | | 1.05 to 1.13; 1.1 to 1.3 | 1.25; 2 |
+| | End of all work / without classes | | 0.84 to 0.87 | 1.05 |
+| `bench/tail_latency.py --rows short-faults`, five seeds | Round trips that a kill, pause, flap or 5% loss adds to a step | | 0.2 to 2.6 | 3 |
+| `bench/time_breakdown.py --seeds 7 --steps 1` | An all-reduce on `reference`, s; its bound is 1.93 | 2.4, 2.6, 3.4 | 2.8, 2.9, **4.0** | Twice the bound |
+| `bench/real_hosts/tcp_throughput.py` | Gbit/s on 4 cores | 3.4, 5.4, 6.5 | **6.7, 6.8, 7.8** | Twice 0.4.0 |
+| | On 10 cores | 5.0, 8.4, 10.0 | **10.4, 13.8, 14.4** | Twice 0.4.0 |
+| `bench/link_capacity.py saturation 10Gbit --flow-mb 120` | Saturated `small`, Gbit/s | 10.0, 21.7, 24.7 | 19.4, 25.7, 26.3 | |
+
+The hypervisor withheld over 100 core-seconds in each version's worst run.

@@ -69,3 +69,21 @@ bc27540b, alternating with 0.4.0. It still had the [shorter loss timers](overloa
 
 On a quiet machine a packet now costs what it did in 0.4.0, with all the features since. That is not the 14 µs that were the aim. The step is still a sixth slower, with longer waits for a core. The guess that the cores are unevenly loaded was wrong: all are busy, and [heartbeats and page faults](saturated-swing.md) take the extra time.
 [The kernel's half](kernel-time.md) and [the ToR's](edge-pipeline.md) have the profiles.
+
+## Release 0.5.0
+
+The runs of [three-versions.md](three-versions.md), at 5 Mbit/s, with at most 1% stolen. The CPU bound of the step is 1.18 s, at 11 µs a packet.
+
+| | First version | 0.4.0 | 0.5.0 | 0.5.0, storage |
+|---|---|---|---|---|
+| Limit, s (links) | 1.93 | 1.93 | 1.93 | 6.60, 6.76, 6.86 |
+| Time, s | 3.71, 3.28, 4.02 | 2.25, 2.38, 2.50 | 2.58, 2.67, 2.81 | 7.18, 7.16, 7.11 |
+| Racks done, 50%; s | 2.82, 2.45, 2.80 | 2.18, 2.18, 2.27 | 2.37, 2.45, 2.54 | 3.80, 3.84, 3.90 |
+| Racks done, 90%; s | 3.12, 2.66, 3.32 | 2.21, 2.24, 2.35 | 2.46, 2.57, 2.69 | 4.85, 5.38, 4.99 |
+| Long tail, s | 0.59, 0.62, 0.70 | 0.04, 0.14, 0.15 | 0.12, 0.10, 0.12 | 2.3, 1.8, 2.1 |
+| Cores: user, kernel, idle; % | 30 to 35, 45 to 49, 17 to 22 | 39 to 40, 49 to 50, 10 to 12 | 38 to 40, 49 to 52, 9 to 13 | 20 to 22, 34 to 36, 41 to 46 |
+| A switch waits for a core, % | 9, 9, 9 | 21, 23, 29 | 40, 44, 37 | 8, 8, 10 |
+| The last tenth of the racks, over the others: bytes; ToR's wait for a core | 1.0; 0.8 to 1.1 | 1.0; 1.2 to 1.3 | 1.0; 1.1 to 1.3 | 2.9 to 3.5; 1.3 to 1.4 |
+
+Storage is within 1.09 times its limit, and its last racks have three times the bytes. The step is at 1.34 to 1.46 times its limit, and 12 to 15% slower than in 0.4.0. Its tail is short, so all racks are late together, for lack of CPU time.
+The first version was slow for another reason: a fifth of its cores' time was idle, and its last racks waited no longer for a core than the others.
