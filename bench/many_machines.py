@@ -12,10 +12,9 @@ copy every machine's part/result to one machine, and print the figures:
 
     bench/many_machines.py figures result-* --summary merged.json
 
-For the large preset on 256 machines of 4 cores, allow 90 s until --start-at, and give `swing`:
+For the large preset on 64 machines of 4 cores, allow 130 s until --start-at, and give `swing`:
 
-    --preset large --shape cores-per-machine=4 --link-mbps 1 --set hold_timeout=10s --ping-peers 8
-    --open-flows 32000000 --skew 0.2 --phase 20 --duration 140
+    --preset large --link-mbps 0.8 --ping-peers 8 --open-flows 32000000 --phase 12 --duration 84
 """
 
 import argparse

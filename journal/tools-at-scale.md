@@ -60,4 +60,4 @@ Its peak is now 3.8 GB while it reads the file, of which 1.6 GB is the file's ma
 **Each machine still parses the whole file, and keeps 61 bytes for each flow.** Dropping the other machines' rows was not built. The digests, the check for duplicate ids and the jobs' bounds could be summed while reading.
 But a wait at a spine names a flow of two other machines by its hash, and only the whole table turns that into an id; and the release of a silent machine's dependents follows the whole graph.
 
-`bench/many_machines.py swing` with two pods of `large`, on 8 namespaces, delivered 1.7 million packets of 200,000 flows without a loss, and its results merged. A merge of 256 results has not been run.
+`bench/many_machines.py swing` with two pods of `large`, on 8 namespaces, delivered 1.7 million packets of 200,000 flows without a loss, and its results merged. [On 64 machines](large-on-many-machines.md), that reading is the slowest step.
