@@ -53,3 +53,23 @@ So **each machine's reading of all 32 million flows is the weak step**: allow 13
 
 `health --all` takes 1.6 to 2.4 s on the idle fabric and 3.2 to 4.6 s under load; `stats --all` 4.6 to 12 s.
 
+## `reference` on 24 and 48 machines
+
+The swing of 4 million flows for 28 s, on two parts of C at the same time. The versions alternated, with the same seed in each pair. This release is f34a10f9 in the first run at each of 4, 5, 6, 7, 9 and 11 Mbit/s, and 42847985 in the others.
+No packet was lost or reordered, and `order` and `accounting` always passed.
+
+| Machines | Mbit/s | 0.4.0: on schedule, % | Resent, % | This release | Resent, % | Bare datagrams received: mean, worst |
+|---|---|---|---|---|---|---|
+| 24 | 3.5 | 99.7 | 0.06 | 99.2 | 0.02 | At 3: 0.997, 0.98 |
+| | 4 | **98.5** | 0.18 | 99.7 | 0.03 | 0.993, 0.93 |
+| | 5 | **87.1, 96.1, 92.0** | 0.5 to 0.8 | 99.5, 99.0, **98.2** | 0.02 to 0.06 | 0.971, 0.63 |
+| | 6 | **93.7** | 0.90 | **97.6**; `balance` fails | 0.06 | 0.985, 0.96 |
+| 48 | 7 | 99.8 | 0.07 | 99.9 | 0.02 | At 6: 0.985, 0.55 |
+| | 8 | **98.97, 98.9**, 99.5 | 0.08 to 0.13 | 99.3, 99.0, 99.0 | 0.02 to 0.07 | 0.986, 0.45 |
+| | 9 | **90.2** | 0.24 | **97.1**; `balance` fails | 0.08 | At 10: 0.972, 0.38 |
+| | 11 | **78.7** | 0.77 | **93.5**; `balance` fails | 0.21 | At 12: 0.948, 0.30 |
+
+- **This release holds 5 and 8 Mbit/s, and 0.4.0 holds 3.5 and 7:** 1.4 and 1.1 times as much, where the target was 1.5 times or the bare rate. At those rates bare datagrams already lose 1.4 to 2.9% on average, so the second target is met. That bare rate is low, because all machines send as much as the busiest.
+- **Twice the machines carry 1.6 times the rate**, and not twice. The slowest machine sets it, and the 48 had one that lost 2 of its 4 cores.
+- Both versions use about the same CPU time. The likely gain is that this one resends a tenth as much when a machine falls behind.
+- **`balance` is worse than in 0.4.0** beyond the rate that holds: 1 to 52 violations, where 0.4.0 passed twice and was not judged once. A link's send rate now follows its underlay's delay, and late links get less, which probably fills the others. That was not traced.

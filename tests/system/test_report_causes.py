@@ -238,3 +238,10 @@ def test_pause_is_named_after_its_backlog_has_drained(tmp_path: Path) -> None:
     flow = get_listed_flow(directory, "a")
     assert compute_fault_share(flow, control_directory) > 0.5
     assert flow["detail"].startswith("pause t1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="delivery stops on a last link of 10 kbit/s")
+def test_flow_completes_over_a_very_slow_last_link(tmp_path: Path) -> None:
+    faults = ["0.2,cut,tor-0-0:agg-0-0,", "0.2,set-rate,tor-0-0:agg-0-1,10kbit"]
+    assert not read_run(simulate(tmp_path / "run", ["a,0,0,4,1000000"], faults))["incomplete_flows"]
