@@ -46,6 +46,43 @@ The host's own count of the vCPUs' wait was 2.7, 4.0 and 13.8 s for the two old 
 - **A packet is no cheaper than in the first version,** after all the work on the packet path, but with custody, classes and heartbeats added. At the edge of the CPU's capacity 0.5.0 is the latest of the three, and resends up to 1%.
   [saturated-swing.md](saturated-swing.md) has the causes of the lateness; the resent packets were not traced.
 
+## Capacity, on the final code
+
+A second machine of the same kind, with 33200c5c as 0.5.0 and the same seeds and order. The vCPUs waited 6.5, 3.7 and 4.2 s for the old versions, and 3.0, 5.1 and 12.9 s for 0.5.0. A star marks `cpu_limited`. No verdict failed, and no packet was missing.
+
+| | First version | 0.4.0 | 0.5.0 |
+|---|---|---|---|
+| The swing at 4 Mbit/s: on schedule, % | 89.1, 88.9, 89.9 | 91.1\*, 95.7\*, 97.5 | 85.9\*, 85.0\*, 86.5\* |
+| ... µs for each packet | 23.4, 23.9, 23.1 | 23.5, 23.0, 21.8 | 25.1, 25.2, 23.2 |
+| At 3.5 Mbit/s: on schedule, % | | 98.2, 97.7, 98.5 | 95.6, 92.6\*, 98.3 |
+| `uniform` at 50% on `reference`, late share with 36 ms probes | | 0.002 in each | 0.002 in each |
+| With 25 ms | | 0.04, 0.12\*, 0.02 | 0.46\*, 0.35\*, 0.53\* |
+| ... healthy link ends down | | 173, 555, 419 | 0, 0, 0 |
+| `tcp_throughput.py` on 4 cores, Gbit/s | | 6.3, 6.3, 5.9 | 8.6, 8.3, 8.4 |
+| On 10 cores | | 9.9, 10.6, 9.4 | 14.1, 13.6, 14.3 |
+| Saturated `small`, Gbit/s; bare relays carry 32.6, 31.5, 31.7 | | 24.9, 25.2, 25.3 | 26.8, 27.1, 28.4 |
+| Storage on `small` with 1 ms probes, on schedule at 450 Mbit/s, % | | 100, 100, 100 | 100, 100, 99.9 |
+| At 700 Mbit/s | | 100, 100, 100 | 99.6, 98.7\*, 99.9 |
+| ... p99 of flows up to 32 KB, ms | | 13.0, 11.9, 10.6 | 17.3, 35.5, 21.0 |
+| ... the switches' µs for each packet | | 15.6, 15.0, 16.5 | 18.7, 18.6, 19.2 |
+
+Kernel TCP gained 1.3 to 1.5 times, and saturated `small` 1.1. **The other three capacities are below those of 0.4.0**: the swing's rate, the probe period, and storage with short probes. In return, no healthy link went down in the probe period's runs.
+
+The rows of `small` were repeated on that commit, and no step changed by more than 4%, apart from the 126 steps of the disturbed round. It alone also ran these, three times:
+
+| | Result |
+|---|---|
+| `examples/mpi_rails.sh`: the median step on one rail; on four, s | 4.61, 4.60, 4.61; 1.135, 1.134, 1.136. That is 4.06 times |
+| ... worst step / median beside a dead rail | 1.01, 1.00, 1.01 |
+| The swing at 10 Mbit/s with faults: seconds until every flow is complete | 34.3, 35.9, 32.8, for 16 s of offers. `fallback` is not exercised, and the other four verdicts pass |
+| ... resent, %; longest delivery gap, s; memory, GB | 3.0, 3.0, 3.5; 12.6, 12.7, 12.9; 22.9, 22.0, 21.8 |
+| Busy loops on one of 8 cores: seconds until the delay is normal | **10.6, 9.5, 8.3**; the backlog needs 2.4 at the spare capacity of all cores |
+| ... resent, %; link ends down | 1.5, 1.9, 1.8; 0, 1, 0 |
+| On all 8 | 18.6, 12.3, 10.7; it needs 10.0 |
+| ... resent, %; link ends down | 1.5, 0.03, 0.01; 26, 0, 0 |
+
+The backlog of one core's switches can probably use only that core's spare time, since they are pinned; that was not traced. On 9787686e, a machine with two spines that runs for 60 ms in each 300 delayed packets by at most 25, 21 and 22 ms, with 10 ms probes.
+
 ## The policies
 
 `bench/tail_latency.py --rows step-lengths --policies suvi,spray,hula,ecmp` on 0.5.0 in the same rounds, with under 1 s stolen; step / bound. The README's picture is the long step of seed 5101, in steps of 5 ms.
