@@ -264,3 +264,15 @@ pass on commit `91cac50`. The mean resident memory of those switches at the end 
 A ToR's memory follows the most recent faults, because a switch returns packet buffers that it has not used for 10 to 20 s.
 The lowest values still rise by 0.2 to 0.6 MiB after the first 10 minutes. In shorter runs that growth is in the heap, and comes in steps. The
 likely cause is that an emulated link's delay line keeps the buffers of its largest backlog, which is bounded.
+
+## The final code
+
+On 42847985, after the last change to the source:
+
+| Check | Result |
+|---|---|
+| The battery above, with a new seed | All 28 scenarios hold, with 21.1 million datagrams and TCP messages and 618 faults and commands |
+| `bench/soak.py --minutes 30` | 59 rounds, 35.8 million packets, no broken promise; the transit switches keep their 7.1 MB |
+| The mutants | 103 of 103 are killed |
+| The campaign | [41 of 200,573 seeds](bugs/late-campaign-seeds.md#release-050) fail, none by a loss |
+| Debian 12 with systemd, emulated | The package's unit starts, restarts killed switches, and leaves nothing when it stops |

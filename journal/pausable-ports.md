@@ -124,6 +124,17 @@ Linux 6.1 ran under QEMU's software emulation, on busy cores, with receivers tha
 
 At 10 Gbit/s, even a throttled queue is faster than an emulated ToR.
 
+Release 0.5.0 was run the same way. Every loss was counted exactly, as `tap_kernel_drop`, and nothing was reordered or repeated.
+
+| Datagrams lost on Linux 6.1 | 4 vCPUs, three runs | 2 vCPUs, two runs |
+|---|---|---|
+| 30 kills, of 120,000 | 0, 0, 0 | 0, 6,618 |
+| A pause, of 25,000 | 0, 3,767, 0 | 0, 0 |
+| Three senders to one host; the launcher and a ToR | 0 in each | 0 in each |
+| 60 KB datagrams at 10 Gbit/s, of 9,600 | 8,764, 8,663, 8,710 | 8,698, 8,773 |
+| 30 kills at 10 Gbit/s, of 2 million | 1.49, 1.48, 1.56 million | Not run |
+| Stream clients through 340 kills, of 66,912 | Not run | 0 in one run, and no connection closed |
+
 ## Limits
 - **A bridge that stops forwarding within a write.** The write succeeds, the bridge counts no discard, and Linux has no write that depends on the state. So the ToR cannot know whether the frames arrived: repeating them could deliver
   them twice. They have reached the host's device, as with a firewall rule, and count as `unread`.

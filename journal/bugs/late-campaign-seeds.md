@@ -27,5 +27,5 @@ In `default` 50982, 95016261, 95018194 and 95026802, the lone packet is a fragme
 
 ## Release 0.5.0
 
-Of 200,573 fresh default seeds from 8200000000 on, 41 fail, and none loses, repeats or reorders a packet. All but two have a late lone packet. Those were not traced, but the ones that were in other series all waited for an incomplete datagram.
+Of 200,573 fresh default seeds from 8200000000 on, 41 fail, and none loses, repeats or reorders a packet. All but two have a late lone packet. Those were not traced. In an earlier series, all 11 such packets were fragments that waited for an incomplete datagram.
 In 8200020096 a link stays degraded without a fault, and in 8200058560 a ToR's kill delays another flow by 11.3 P, as do faults in 8100020865 and 8100039781 by 11.1 and 14.3. All 100,000 `moves` seeds from 8300000000 on pass.
