@@ -66,6 +66,17 @@ A second machine of the same kind, with 33200c5c as 0.5.0 and the same seeds and
 | ... p99 of flows up to 32 KB, ms | | 13.0, 11.9, 10.6 | 17.3, 35.5, 21.0 |
 | ... the switches' µs for each packet | | 15.6, 15.0, 16.5 | 18.7, 18.6, 19.2 |
 
+A third machine ran these, with the same code and at most 1.4 s of wait:
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| The swing at 3 Mbit/s: on schedule, % | 98.2, 98.4, 98.5 | 98.0, 98.1, 95.2 |
+| At 2.5 Mbit/s | | 98.0, 97.9, 97.9 |
+| Storage with 1 ms probes at 700 Mbit/s | 99.9, 100, 100 | 99.6\*, 99.9\*, 99.8\* |
+| At 1 Gbit/s | 98.4\*, 98.3\*, 97.7\* | 97.6\*, 95.4\*, 98.7\* |
+
+No rate gave 99% in a swing of 12 s, probably because its last round trip is too large a part; the longer swing that the definition of *holds* needs was not run. 0.4.0 keeps its 98% up to 3.5 Mbit/s, and 0.5.0 up to 3 in two of three runs.
+
 Kernel TCP gained 1.3 to 1.5 times, and saturated `small` 1.1. **The other three capacities are below those of 0.4.0**: the swing's rate, the probe period, and storage with short probes. In return, no healthy link went down in the probe period's runs.
 
 The rows of `small` were repeated on that commit, and no step changed by more than 4%, apart from the 126 steps of the disturbed round. It alone also ran these, three times:
