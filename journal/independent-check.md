@@ -272,7 +272,7 @@ On 42847985, after the last change to the source:
 | Check | Result |
 |---|---|
 | The battery above, with a new seed | All 28 scenarios hold, with 21.1 million datagrams and TCP messages and 618 faults and commands |
-| `bench/soak.py --minutes 30` | 59 rounds, 35.8 million packets, no broken promise; the transit switches keep their 7.1 MB |
+| `bench/soak.py --minutes 30` | 58 rounds, 35.8 million packets, no broken promise; the transit switches keep their 7.1 MB |
 | The mutants | 103 of 103 are killed |
 | The campaign | [41 of 200,573 seeds](bugs/late-campaign-seeds.md#release-050) fail, none by a loss |
 | Debian 12 with systemd, emulated | The package's unit starts, restarts killed switches, and leaves nothing when it stops |
