@@ -2,6 +2,7 @@
 
 #include "core/wire/ip_packet.h"
 #include "core/wire/probe_record.h"
+#include "emulation/header_sampling.h"
 
 namespace suvi {
 namespace {
@@ -81,7 +82,7 @@ void EmulatedWires::CountDataRecord(PortIndex port, const Packet& packet) {
   due_send_times_.push_back(&send_time);
   state_.GetWireCounters(port).tx_data_packets.Add(record.packet_count());
   waits_.RecordSend(port, packet);
-  if ((GetSamplingKey(record) & (config_.settings.wire_sample_interval - 1)) == 0) {
+  if (IsSampled(GetSamplingKey(record), config_.settings.wire_sample_interval)) {
     SampleHeader(packet, record);
   }
 }
