@@ -48,8 +48,8 @@ class FlowOutcome {
  public:
   FlowOutcome() = default;
   explicit FlowOutcome(uint32_t value) : value_(value) {}
-  // `time` is when the flow's last packet arrived.
-  static FlowOutcome FromDelivery(Duration time) { return FlowOutcome(time / kTimeUnit << 1); }
+  // `time` is when the flow's last packet arrived. It is rounded up, so that none seems early.
+  static FlowOutcome FromDelivery(Duration time) { return FlowOutcome(CountUnits(time) << 1); }
 
   [[nodiscard]] uint32_t Encode(bool is_answer) const { return value_ | uint32_t{is_answer}; }
   // The notice answers a query.
@@ -57,11 +57,13 @@ class FlowOutcome {
   // Times repeat after 9 minutes. Returns the one nearest to `now`.
   [[nodiscard]] Duration GetDeliveryTime(Duration now) const {
     const auto offset = static_cast<int32_t>((value_ & ~1U) - FromDelivery(now).value_) / 2;
-    return (now / kTimeUnit + offset) * kTimeUnit;
+    return (CountUnits(now) + offset) * kTimeUnit;
   }
 
  private:
   static constexpr Duration kTimeUnit{256};
+
+  static int64_t CountUnits(Duration time) { return (time + kTimeUnit - Duration(1)) / kTimeUnit; }
 
   uint32_t value_ = 0;
 };

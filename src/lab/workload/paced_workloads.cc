@@ -1,6 +1,9 @@
 // Workloads whose load follows a schedule, whatever the fabric does. Their flows form permutations,
 // so every host has the same load unless the options have a skew.
+#include <fmt/format.h>
+
 #include <cmath>
+#include <set>
 
 #include "core/config/values.h"
 #include "lab/workload/skewed_hosts.h"
@@ -146,12 +149,20 @@ void AddSteadyLoad(WorkloadBuilder& builder, const std::vector<HostIndex>& hosts
 
 // Poisson arrivals of flows of 1 to 31 KB that load each of `sources` to about 10%.
 void AddSmallFlows(WorkloadBuilder& builder, const std::vector<HostIndex>& sources,
-                   const std::vector<HostIndex>& destinations) {
+                   const std::vector<HostIndex>& other_hosts) {
   constexpr double kSmallFlowLoad = 0.1;
   const SizeDistribution sizes({{1000, 0}, {31000, 1}});
   const double duration_s = ToSeconds(builder.GetDuration());
   const JobIndex job = builder.flows.AddJob("small");
   for (const HostIndex source : sources) {
+    std::vector<HostIndex> destinations = other_hosts;
+    std::erase_if(destinations, [&](HostIndex host) {
+      return builder.options.is_inter_pod && builder.GetPod(host) == builder.GetPod(source);
+    });
+    if (destinations.empty()) {
+      throw InputError(fmt::format(
+          "--inter-pod is impossible: no other pod than that of host {} has two hosts", source));
+    }
     const double flow_count = kSmallFlowLoad * duration_s *
                               GetHostLinkRate(builder.topology, source).bytes_per_second() /
                               sizes.GetMean();
@@ -222,8 +233,9 @@ void AddBursts(WorkloadBuilder& builder) {
 void AddMixed(WorkloadBuilder& builder) {
   std::vector<HostIndex> small_flow_hosts;
   std::vector<HostIndex> elephant_hosts;
+  std::set<uint32_t> pods;
   for (const HostIndex host : builder.ListHosts()) {
-    const bool is_first_of_pod = host == 0 || builder.GetPod(host) != builder.GetPod(host - 1);
+    const bool is_first_of_pod = pods.insert(builder.GetPod(host)).second;
     (is_first_of_pod ? small_flow_hosts : elephant_hosts).push_back(host);
   }
   if (elephant_hosts.size() < 2) {

@@ -30,7 +30,7 @@ HostIndex SkewedHosts::DrawHost() {
 }
 
 HostIndex SkewedHosts::DrawPeer(HostIndex host) {
-  const bool has_one_rack = builder_.GetRack(0) == builder_.GetRack(builder_.host_count() - 1);
+  const bool has_one_rack = builder_.topology.addresses.rack_count() == 1;
   while (true) {
     const HostIndex peer = DrawHost();
     if (has_one_rack ? peer != host : builder_.GetRack(peer) != builder_.GetRack(host)) return peer;

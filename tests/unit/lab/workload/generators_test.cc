@@ -3,6 +3,7 @@
 #include <set>
 
 #include "lab/workload/load_meter.h"
+#include "management/topology/topology_file.h"
 #include "workload_test_support.h"
 
 namespace suvi {
@@ -185,6 +186,24 @@ TEST_F(Generators, MixedAtLoadZeroHasTheSameSmallFlowsAndNoElephants) {
   EXPECT_EQ(loaded.size(), idle.size() + 60);
   for (const Flow& flow : loaded.flows())
     EXPECT_EQ(flow.source % 16 == 0, flow.size_bytes < 32'000);
+}
+
+TEST_F(Generators, MixedWithInterPodKeepsNoFlowInItsPod) {
+  const FlowTable flows = GenerateWorkload(WorkloadKind::kMixed, topology_, {.is_inter_pod = true});
+  ASSERT_GT(flows.size(), 60);
+  for (const Flow& flow : flows.flows()) ASSERT_NE(flow.source / 16, flow.destination / 16);
+}
+
+TEST_F(Generators, RpcsLeaveTheirRackIfTheFirstRackHasGainedTheLastHost) {
+  Topology topology = ParseTopology(R"(
+defaults: {link_rate: 100Mbit, host_link_rate: 100Mbit}
+switches: [{name: a, hosts: 2, host_indexes: {1: 2}}, {name: b, hosts: 1}]
+links: ["a:b"])",
+                                    "graph.yaml");
+  topology.settings = topology_.settings;
+  const FlowTable flows = GenerateWorkload(WorkloadKind::kRpc, topology, {});
+  ASSERT_GT(flows.size(), 20);
+  for (const Flow& flow : flows.flows()) ASSERT_NE(flow.source == 1, flow.destination == 1);
 }
 
 TEST_F(Generators, AnOversizedWorkloadIsRefusedBeforeItIsBuilt) {

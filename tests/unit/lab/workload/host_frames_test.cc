@@ -62,6 +62,17 @@ TEST_F(HostFrames, PaddingIsIgnored) {
   EXPECT_TRUE(IsIntact(frame, 0));
 }
 
+TEST(FlowOutcomeTest, DeliveryTimeIsNeverEarly) {
+  for (const Duration base : {Duration::zero(), Duration(std::chrono::hours(1))}) {
+    for (Duration time = base; time < base + Duration(600); ++time) {
+      const Duration decoded_time =
+          FlowOutcome::FromDelivery(time).GetDeliveryTime(time + Duration(400));
+      ASSERT_GE(decoded_time, time);
+      ASSERT_LT(decoded_time, time + Duration(256));
+    }
+  }
+}
+
 TEST_F(HostFrames, FlowsOfOneHostPairHaveDistinctPorts) {
   std::set<std::vector<uint8_t>> port_pairs;
   for (size_t index = 0; index < 70'000; ++index) {
