@@ -21,11 +21,7 @@ Duration GetTransferTime(const Flow& flow, Rate rate) {
 
 IdealTimeModel::IdealTimeModel(const Evidence& evidence)
     : topology_(evidence.topology),
-      intact_(topology_),
       links_(topology_.links),
-      has_detours_(!evidence.fabric.faults.empty() || !evidence.fabric.drains.empty() ||
-                   !evidence.fabric.remote_silences.empty() ||
-                   evidence.fabric.topology_change_time != kOpenEnd),
       capacity_increase_(evidence.fabric.capacity_increase),
       host_racks_(ListHostRacks(topology_)),
       paths_(topology_.addresses.rack_count()),
@@ -98,8 +94,6 @@ const IdealTimeModel::Path& IdealTimeModel::GetPath(RackId source, RackId destin
 }
 
 std::vector<IdealTimeModel::Path> IdealTimeModel::ComputePaths(RackId source) const {
-  const std::vector<uint16_t> distances =
-      has_detours_ ? std::vector<uint16_t>() : intact_.ComputeDistances(source);
   std::vector<std::optional<Path>> best_paths(topology_.switches.size());
   best_paths[source] = Path();
   // A switch is queued again whenever its path improves.
@@ -109,7 +103,6 @@ std::vector<IdealTimeModel::Path> IdealTimeModel::ComputePaths(RackId source) co
     const Path prefix = best_paths[id].value_or(Path());
     for (size_t port = 0; port < topology_.switches[id].links.size(); ++port) {
       const SwitchId neighbor = GetNeighbor(topology_, id, port);
-      if (!has_detours_ && distances[neighbor] != distances[id] + 1) continue;
       const TopologyLink& link = links_[topology_.switches[id].links[port]];
       const Path path{prefix.delay + link.delay,
                       prefix.seconds_per_byte + 1 / link.rate.bytes_per_second()};

@@ -35,16 +35,14 @@ class IdealTimeModel {
     double seconds_per_byte = 0;
   };
 
-  // Returns the least delay and the least cost among the paths that traffic can take.
+  // Returns the least delay and the least cost among all paths. Traffic takes a longer one even
+  // without a fault, if a link is degraded or suspect.
   const Path& GetPath(RackId source, RackId destination);
   // The same for each destination.
   [[nodiscard]] std::vector<Path> ComputePaths(RackId source) const;
 
   const Topology& topology_;
-  FabricState intact_;
   std::vector<TopologyLink> links_;
-  // Traffic can have left the shortest paths.
-  bool has_detours_;
   CapacityIncrease capacity_increase_;
   // Indexed by HostIndex.
   std::vector<RackId> host_racks_;

@@ -6,6 +6,7 @@
 
 #include "lab/check/fabric_state.h"
 #include "lab/check/ideal_time.h"
+#include "lab/workload/load_meter.h"
 
 namespace suvi {
 namespace {
@@ -20,6 +21,9 @@ class CutTable {
     for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
       pod_cuts_.try_emplace(topology.switches[rack].placement_group, first_pod + pod_cuts_.size());
       rack_pod_cuts_.push_back(pod_cuts_[topology.switches[rack].placement_group]);
+    }
+    for (HostIndex host = 0; host < host_racks_.size(); ++host) {
+      host_rates_.push_back(GetHostLinkRate(topology, host));
     }
     steps_.resize(first_pod + pod_cuts_.size());
     FabricState state(topology);
@@ -72,13 +76,10 @@ class CutTable {
   };
 
   void AddSteps(const FabricState& state, Duration time) {
-    std::vector<double> rates;
-    for (size_t rack = 0; rack < rack_pod_cuts_.size(); ++rack) {
-      for (const HostPortConfig& port : topology_.switches[rack].host_ports) {
-        rates.push_back(state.IsRunning(rack) ? port.rate.bits_per_second() : 0);
-      }
+    std::vector<double> rates(steps_.size());
+    for (HostIndex host = 0; host < host_racks_.size(); ++host) {
+      if (state.IsRunning(host_racks_[host])) rates[host] = host_rates_[host].bits_per_second();
     }
-    rates.resize(steps_.size());
     for (size_t id = 0; id < topology_.switches.size(); ++id) {
       const uint32_t group = topology_.switches[id].placement_group;
       const auto pod = pod_cuts_.find(group);
@@ -108,7 +109,9 @@ class CutTable {
   }
 
   const Topology& topology_;
+  // Indexed by HostIndex.
   std::vector<RackId> host_racks_;
+  std::vector<Rate> host_rates_;
   // By placement group, and by RackId.
   std::map<uint32_t, size_t> pod_cuts_;
   std::vector<size_t> rack_pod_cuts_;

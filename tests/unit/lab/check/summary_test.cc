@@ -5,7 +5,9 @@
 
 #include "base/errors.h"
 #include "lab/check/evidence_json.h"
+#include "lab/check/ideal_time.h"
 #include "lab/check/scripted_run.h"
+#include "management/topology/topology_file.h"
 
 namespace suvi {
 namespace {
@@ -49,6 +51,30 @@ TEST_F(SummaryTest, BoundFollowsFaultsDuringJob) {
   run.Inject("set-rate", "agg-1-1:spine-1-0", "2Mbit");
   // Of 4 link-seconds, 2 pass in the first second, 1 in the next, and 1 at a quarter of the rate.
   EXPECT_NEAR(ComputeBound(), 6, 1e-6);
+}
+
+TEST(BoundTest, HostThatWasAddedToARackHasThatRacksLink) {
+  Topology topology = ParseTopology(R"(
+defaults: {link_rate: 80Mbit, host_link_rate: 8Mbit}
+switches: [{name: a, hosts: 2, host_indexes: {1: 2}}, {name: b, hosts: 1, host_link_rate: 1Mbit}]
+links: ["a:b"])",
+                                    "graph.yaml");
+  topology.settings = MakeTestTopology().settings;
+  ScriptedRun run(topology);
+  run.Start();
+  run.flows.AddJob("step");
+  run.AddCompletedFlow(MakeOneSecondFlow(0, 2));
+  EXPECT_NEAR(ToSeconds(run.Finish().jobs[0].lower_bound), 1, 1e-6);
+}
+
+TEST(BoundTest, IdealTimeTakesALongerPathWithLessDelayWithoutAFault) {
+  const Evidence evidence{.topology = ParseTopology(R"(
+defaults: {link_rate: 1Gbit, host_link_rate: 1Gbit, link_delay: 1ms}
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: m}]
+links: [{link: "a:b", delay: 40ms}, "a:m", "m:b"])",
+                                                    "graph.yaml")};
+  const Flow flow{.size_bytes = 1, .source = 0, .destination = 1};
+  EXPECT_NEAR(ToSeconds(IdealTimeModel(evidence).GetCompletionTime(flow)), 4e-3, 1e-5);
 }
 
 TEST_F(SummaryTest, BoundIncludesDependenciesWithinJob) {
