@@ -74,17 +74,27 @@ bool WasRepairedRemotely(const Evidence& evidence, const FailoverRecord& record)
   return state.HasPath(record.wire, record.rack);
 }
 
-// The sender's machine sees one failure where another machine has logged a repair and a further
-// fault. Returns the time of the last fault before the send that made the valid wire invalid.
+// One record can span several failures: another machine has logged a repair and a further fault, or
+// a failure behind a live hop has outlasted the first one. Returns the time of the last fault
+// before the send that made the wire invalid.
 Duration FindLastInvalidation(const Evidence& evidence, const FailoverRecord& record) {
-  if (!evidence.is_merged || record.is_unplanned || record.is_behind_pause) return record.since;
+  if (record.is_unplanned || record.is_behind_pause) return record.since;
+  std::vector<FaultRecord> faults;
+  std::ranges::copy_if(evidence.fabric.faults, std::back_inserter(faults),
+                       [&](const FaultRecord& entry) { return entry.begin < record.last_send; });
+  // A live hop may announce a repair before it can know of the next failure.
+  const auto is_valid = [&](FabricState state, size_t next_index) {
+    for (const FaultRecord& entry : std::span(faults).subspan(next_index)) {
+      if (!record.is_hop_dead && IsRepair(entry.fault)) state.Apply(entry.fault);
+    }
+    return state.HasPath(record.wire, record.rack);
+  };
   Duration time = record.since;
   FabricState state(evidence.topology);
-  for (const FaultRecord& entry : evidence.fabric.faults) {
-    if (entry.begin >= record.last_send) continue;
-    const bool was_valid = entry.begin > record.since && state.HasPath(record.wire, record.rack);
-    state.Apply(entry.fault);
-    if (was_valid && !state.HasPath(record.wire, record.rack)) time = std::max(time, entry.end);
+  for (size_t index = 0; index < faults.size(); ++index) {
+    const bool was_valid = faults[index].begin > record.since && is_valid(state, index);
+    state.Apply(faults[index].fault);
+    if (was_valid && !is_valid(state, index + 1)) time = std::max(time, faults[index].end);
   }
   return time;
 }

@@ -52,6 +52,39 @@ TEST_F(FailoverTest, FailsOnLiveHopThatReachesRackOnlyThroughSender) {
   EXPECT_THAT(Judge(), FailsWith("tor-0-0:agg-0-0 carried data for tor-1-0 15.0 periods"));
 }
 
+// Pauses agg-0-0 for 60 periods, whose only way to the other pod is cut `lead_periods` before it
+// resumes. tor-0-0 then sends to it for `send_periods`.
+Verdict JudgeCutBehindPausedHop(int lead_periods, int send_periods) {
+  ScriptedRun run;
+  run.Start();
+  run.Inject("cut", "tor-0-1:agg-0-0");
+  run.Inject("pause", "agg-0-0");
+  run.Advance(60 - lead_periods);
+  run.Inject("cut", "spine-0-0:agg-1-0");
+  run.Advance(lead_periods);
+  run.Inject("resume", "agg-0-0");
+  run.Advance(send_periods + 1, [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
+  run.Advance(20);
+  return run.Finish().verdicts[Promise::kFailover];
+}
+
+TEST(OverlappingFaultsTest, FailureBehindARepairedHopCountsFromItsOwnTime) {
+  EXPECT_THAT(JudgeCutBehindPausedHop(1, 9), Passes());
+  EXPECT_THAT(JudgeCutBehindPausedHop(1, 10), FailsWith("11.0 periods"));
+  EXPECT_THAT(JudgeCutBehindPausedHop(30, 1), FailsWith("31.0 periods"));
+}
+
+TEST_F(FailoverTest, HopThatStaysDeadForAnotherReasonGetsNoMoreTime) {
+  run.Start();
+  run.Inject("pause", "agg-0-0");
+  run.Advance(59);
+  run.Inject("cut", "tor-0-0:agg-0-0");
+  run.Advance(1);
+  run.Inject("resume", "agg-0-0");
+  SendUplink(1);
+  EXPECT_THAT(Judge(), FailsWith("61.0 periods"));
+}
+
 TEST_F(FailoverTest, DetourThroughAnotherTorIsValid) {
   run.Start();
   run.Inject("kill", "spine-0-0");
