@@ -18,7 +18,7 @@ namespace {
 
 // A wire with this share of hashed traffic is loaded by flows in fallback.
 constexpr double kFallbackShare = 0.5;
-// No step exempts a wire that breaks the rule in consecutive windows that span this long.
+// Nothing exempts a wire that breaks the rule in consecutive windows that span this long.
 constexpr int kLastingPeriods = 200;
 constexpr size_t kLastingWindowCount = (kLastingPeriods - kWindowPeriods) / kBinPeriods + 1;
 constexpr double kMinJudgedShare = 0.5;
@@ -275,7 +275,7 @@ class BalanceTally {
   struct Streak {
     uint32_t end_window = 0;
     size_t window_count = 0;
-    // Those that a step exempts so far.
+    // Those that a step or a fault exempts so far.
     std::vector<LinkWindowResult> exempted;
   };
 
@@ -293,7 +293,7 @@ class BalanceTally {
     if (streak.end_window != result.window) streak = {};
     streak.end_window = result.window + 1;
     ++streak.window_count;
-    if (result.finding == Finding::kExemptByStep) streak.exempted.push_back(result);
+    if (result.finding != Finding::kViolation) streak.exempted.push_back(result);
     if (streak.window_count >= kLastingWindowCount) {
       for (const LinkWindowResult& exempted : streak.exempted) AddViolation(wire, exempted);
       streak.exempted.clear();
@@ -322,7 +322,7 @@ class BalanceTally {
           ToSeconds(result.window * evidence_.bin_width()),
           topology.switches[result.traffic.source].name,
           topology.switches[result.traffic.destination].name, 100 * kColdUtilization,
-          result.finding == Finding::kExemptByStep
+          result.finding != Finding::kViolation
               ? fmt::format("; it broke the rule for {} periods in a row", kLastingPeriods)
               : "");
     });

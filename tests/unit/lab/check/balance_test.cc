@@ -120,13 +120,14 @@ TEST_F(BalanceTest, UtilizationFollowsRateChange) {
 }
 
 TEST_F(BalanceTest, FaultOnThePathsSuspendsCheckForFiftyPeriods) {
-  LoadPlanes(run, 100, 1, 0);
+  LoadPlanes(run, 100, 1, 0.55);
   run.Inject("restart", "spine-1-0");
-  LoadPlanes(run, 160, 1, 0);
+  LoadPlanes(run, 160, 1, 0.48);
   const Verdicts verdicts = run.Finish().verdicts;
-  // Two wires, in the windows from 0, 150 and 160 periods, of 17.
-  EXPECT_EQ(verdicts[Promise::kBalance].violations.count, 2 * 3);
-  EXPECT_EQ(verdicts.balance.violation_count_without_exemptions, 2 * 17);
+  // Two wires break the rule from 80 periods on. The end of the load exempts the last window.
+  EXPECT_EQ(verdicts[Promise::kBalance].violations.count, 2);
+  EXPECT_THAT(verdicts[Promise::kBalance], FailsWith("from 1.500 s"));
+  EXPECT_EQ(verdicts.balance.violation_count_without_exemptions, 2 * 9);
 }
 
 TEST_F(BalanceTest, FaultsOffThePathsExemptNothing) {
@@ -417,6 +418,19 @@ TEST_F(LoadStepTest, NoStepExemptsTwoHundredPeriodsInARow) {
   const Verdict verdict = RunStep(200, {"tor-1-0"}, "tor-0-1", 0.2)[Promise::kBalance];
   EXPECT_THAT(verdict, FailsWith("200 periods in a row"));
   EXPECT_EQ(verdict.violations.count, 11);
+}
+
+TEST(RepeatedFaultTest, NoFaultExemptsTwoHundredPeriodsInARow) {
+  for (const auto& [action, first_value, second_value] :
+       {std::tuple("set-rate", "8001kbit", "8Mbit"), {"set-delay", "2us", "1us"}}) {
+    ScriptedRun run;
+    run.Start();
+    for (int index = 0; index < 6; ++index) {
+      run.Inject(action, "tor-0-0:agg-0-1", index % 2 == 0 ? first_value : second_value);
+      LoadPlanes(run, 100, 1, 0);
+    }
+    EXPECT_THAT(run.Finish().verdicts[Promise::kBalance], FailsWith("200 periods in a row"));
+  }
 }
 
 TEST_F(BalanceTest, JudgesAPlateauThatFollowsSeveralSteps) {
