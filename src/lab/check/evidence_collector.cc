@@ -105,7 +105,9 @@ class EvidenceCollector::Implementation {
     const std::scoped_lock lock(mutex_);
     const Duration now = GetRunTime(time);
     counters_.PollLosses(now);
+    const std::vector<Duration> effective_times = ListUnfinishedFaultsInEffect();
     ReadChanges(now);
+    RecordUnfinishedFaults(effective_times);
     checked_time_ = time;
     ReadRings(now);
     waits_.Poll();
@@ -140,6 +142,7 @@ class EvidenceCollector::Implementation {
     const std::scoped_lock lock(mutex_);
     const Duration now = GetRunTime(time);
     ReadChanges(now);
+    if (fault.is_link_fault()) ForgetUnfinishedFaults(fault);
     pending_faults_.push_back({.fault = fault, .begin = now});
     if (IsStart(fault.action)) ++cursors_[fault.target].expected_start_count;
     // A repair is assumed from just before it is applied, and a failure from when it is in effect.
@@ -212,7 +215,10 @@ class EvidenceCollector::Implementation {
     const std::scoped_lock lock(mutex_);
     const Duration wire_end_time = std::exchange(evidence_.duration, GetRunTime(time));
     if (wire_end_time < evidence_.duration) delays_.AddUnplannedPauses(wire_end_time, evidence_);
-    AddUnfinishedFaults();
+    RecordUnfinishedFaults(ListUnfinishedFaultsInEffect());
+    for (const auto& [begin, fault] : effective_faults_) {
+      evidence_.faults.push_back({fault, begin, begin});
+    }
     std::ranges::stable_sort(evidence_.faults, {}, [](const FaultRecord& record) {
       return record.preceded_run ? Duration::min() : record.end;
     });
@@ -298,8 +304,9 @@ class EvidenceCollector::Implementation {
     const Interval time{change.begin - fabric_.start_time,
                         change.end.value_or(change.begin) - fabric_.start_time};
     if (const std::optional<Fault> fault = FindLinkFault(change)) {
+      ForgetUnfinishedFaults(*fault);
       if (change.end) {
-        unfinished_faults_.erase(time.begin);
+        effective_faults_.erase(time.begin);
         evidence_.faults.push_back({*fault, time.begin, time.end});
       } else {
         unfinished_faults_.emplace(time.begin, *fault);
@@ -315,8 +322,9 @@ class EvidenceCollector::Implementation {
   }
 
   // A command was killed or stopped between its two entries, so only the controls show whether its
-  // fault has taken effect.
-  void AddUnfinishedFaults() {
+  // fault has taken effect. Returns the keys of those that have.
+  [[nodiscard]] std::vector<Duration> ListUnfinishedFaultsInEffect() const {
+    std::vector<Duration> times;
     for (const auto& [time, fault] : unfinished_faults_) {
       const bool is_target_end = fabric_.states[fault.target].has_value();
       const std::optional<SharedState>& state =
@@ -328,8 +336,23 @@ class EvidenceCollector::Implementation {
       WireControl control = state->GetWireControl(*port);
       const LinkStatus status = GetLinkStatus(control);
       ApplyLinkFault(fault, is_target_end, control);
-      if (GetLinkStatus(control) == status) evidence_.faults.push_back({fault, time, time});
+      if (GetLinkStatus(control) == status) times.push_back(time);
     }
+    return times;
+  }
+
+  // The log must have been read after the controls, since a later fault can have set them.
+  void RecordUnfinishedFaults(std::span<const Duration> times) {
+    for (const Duration time : times) effective_faults_.insert(unfinished_faults_.extract(time));
+  }
+
+  // From now on, the controls show `fault` instead of the earlier ones of its link and kind.
+  void ForgetUnfinishedFaults(const Fault& fault) {
+    std::erase_if(unfinished_faults_, [&](const auto& entry) {
+      const Fault& earlier = entry.second;
+      return earlier.action == fault.action &&
+             std::minmax(earlier.target, earlier.peer) == std::minmax(fault.target, fault.peer);
+    });
   }
 
   void UpdateFailovers(Duration earliest_time, Duration now) {
@@ -481,8 +504,10 @@ class EvidenceCollector::Implementation {
   std::vector<FaultRecord> pending_faults_;
   // The switch and the `end` of each kill or restart that the driver did not announce.
   std::set<std::pair<SwitchId, Duration>> unannounced_deaths_;
-  // The logged link faults that lack their second entry, by their begin.
+  // The logged link faults that lack their second entry, by their begin, until the controls
+  // show them; and those that they have shown.
   std::map<Duration, Fault> unfinished_faults_;
+  std::map<Duration, Fault> effective_faults_;
   Duration change_read_time_{};
   // Of the last UpdateFailovers.
   Duration update_time_{};

@@ -96,6 +96,27 @@ TEST_P(LoggedOutageTest, CommandIsKilledAfterItsFirstEntry) {
   ExpectOutcome();
 }
 
+TEST_P(LoggedOutageTest, CutOfAKilledCommandIsRepaired) {
+  run.InjectByCommand("cut", "tor-0-0:agg-0-0", "", {}, /*is_finished=*/false);
+  LosePacket();
+  run.Advance(GetOutagePeriods());
+  run.InjectByCommand("heal", "tor-0-0:agg-0-0");
+  ExpectOutcome();
+}
+
+TEST_P(LoggedOutageTest, LaterCutDoesNotCountFromAKilledCommandThatChangedNothing) {
+  run.Log({.action = FaultAction::kCut,
+           .target = run.GetLabel("tor-0-0"),
+           .peer = run.GetLabel("agg-0-0")},
+          {}, /*is_finished=*/false);
+  run.Advance(50);
+  run.InjectByCommand("cut", "tor-0-0:agg-0-0");
+  LosePacket();
+  run.Advance(GetOutagePeriods());
+  run.InjectByCommand("heal", "tor-0-0:agg-0-0");
+  ExpectOutcome();
+}
+
 INSTANTIATE_TEST_SUITE_P(IsLossJustified, LoggedOutageTest, testing::Bool());
 
 }  // namespace
