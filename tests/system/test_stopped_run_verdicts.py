@@ -43,7 +43,7 @@ def stop_host_threads(pid: int) -> Iterator[None]:
 
 
 @pytest.mark.parametrize("stop_hosts", [stop_process, stop_host_threads])
-def test_stall_of_the_hosts_leaves_their_losses_undecided(
+def test_loss_in_a_stall_of_the_hosts_fails_the_run(
         make_fabric: Callable[[], Fabric],
         stop_hosts: Callable[[int], contextlib.AbstractContextManager[None]]) -> None:
     fabric = make_fabric()
@@ -61,8 +61,11 @@ def test_stall_of_the_hosts_leaves_their_losses_undecided(
         process.wait(timeout=40)
     finally:
         process.kill()
-    promises = read_summary(fabric.directory)["promises"]
-    assert (promises["order"], promises["accounting"]) == ("not_exercised", "not_exercised")
+    summary = read_summary(fabric.directory)
+    assert process.returncode == 1
+    for promise in ("order", "accounting"):
+        assert summary["promises"][promise] == "fail"
+        assert "traffic hosts did not run" in json.dumps(summary["promise_details"][promise])
 
 
 def forbid_file_growth() -> None:

@@ -2,10 +2,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "lab/check/bucket_check.h"
+#include "lab/check/earlier_input.h"
 #include "lab/check/fabric_state.h"
 #include "lab/check/host_evidence.h"
 #include "lab/check/link_outages.h"
@@ -32,10 +32,6 @@ struct Findings {
 
   Violations violations;
   Violations undecided;
-  // Only a stall of the traffic hosts explains some loss.
-  bool has_stall_loss = false;
-  // Only a partition between machines does.
-  bool has_partition_loss = false;
 };
 
 // Returns the totals of the run's ports. Only the counts by reason stay those of all ports.
@@ -87,18 +83,6 @@ bool HasRunEnded(const Evidence& evidence, RackId rack, Duration time) {
          (part == evidence.parts.end() || part->duration <= time + kClockSkewBound);
 }
 
-// Whether the hosts of `rack` sent data to each other.
-bool HasRackLocalTraffic(const Evidence& evidence, RackId rack) {
-  const auto sum_bytes = [](const auto& bins) {
-    return std::accumulate(bins.begin(), bins.end(), uint64_t{0});
-  };
-  uint64_t outgoing_bytes = 0;
-  for (const PairLoad& load : evidence.hosts.pair_loads) {
-    if (load.source == rack) outgoing_bytes += sum_bytes(load.offered_bytes);
-  }
-  return sum_bytes(evidence.hosts.offered_bytes[rack]) > outgoing_bytes;
-}
-
 // Returns the times at which an outage toward `peer` can have caused what `loss` gained within
 // `count_time`. A machine that ends its run in an outage stays without hosts after it.
 Interval GetOutageTime(const Evidence& evidence, const LossRecord& loss, RackId peer,
@@ -130,22 +114,19 @@ bool IsExplained(const Evidence& evidence, const LossRecord& loss, std::span<con
   }
 }
 
-bool FollowsHostStall(const Evidence& evidence, const LossRecord& loss,
-                      std::span<const RackId> peers, Interval count_time, OutageLog& outages) {
-  return loss.reason == LossReason::kHoldTimeout && std::ranges::any_of(peers, [&](RackId peer) {
-           return outages.HasHostStall(loss.rack, peer, count_time) &&
-                  (peer != loss.rack || HasRackLocalTraffic(evidence, peer));
-         });
-}
-
-bool FollowsPartition(const Evidence& evidence, const LossRecord& loss,
-                      std::span<const RackId> peers, Interval count_time, OutageLog& outages) {
-  return (loss.reason == LossReason::kHoldTimeout ||
-          loss.reason == LossReason::kHostDisconnected) &&
-         std::ranges::any_of(peers, [&](RackId peer) {
-           return outages.HasPartition(loss.rack, peer,
-                                       GetOutageTime(evidence, loss, peer, count_time));
-         });
+// See OutageLog::FindLikelyCause.
+std::string_view FindLikelyCause(const LossRecord& loss, std::span<const RackId> peers,
+                                 OutageLog& outages) {
+  if (loss.reason != LossReason::kHoldTimeout && loss.reason != LossReason::kHostDisconnected) {
+    return "";
+  }
+  for (const Interval count_time : loss.count_times) {
+    for (const RackId peer : peers) {
+      const std::string_view cause = outages.FindLikelyCause(loss.rack, peer, count_time);
+      if (!cause.empty()) return cause;
+    }
+  }
+  return "";
 }
 
 // A count without dates can have risen at any time.
@@ -173,13 +154,7 @@ void CheckLossReasons(const Evidence& evidence, OutageLog& outages, Findings& fi
     if (!is_crash && CountRunLosses(evidence, loss.rack) == 0) continue;
     const std::vector<RackId> peers = ListPeers(evidence, loss.rack);
     const auto is_explained = [&](Interval time) {
-      if (IsExplained(evidence, loss, peers, time, outages)) return true;
-      const bool follows_stall = FollowsHostStall(evidence, loss, peers, time, outages);
-      findings.has_stall_loss |= follows_stall;
-      const bool follows_partition =
-          !follows_stall && FollowsPartition(evidence, loss, peers, time, outages);
-      findings.has_partition_loss |= follows_partition;
-      return follows_stall || follows_partition;
+      return IsExplained(evidence, loss, peers, time, outages);
     };
     if (AreAllExplained(loss.count_times, is_explained)) continue;
     bool is_partly_explained = std::ranges::any_of(loss.count_times, is_explained);
@@ -200,9 +175,9 @@ void CheckLossReasons(const Evidence& evidence, OutageLog& outages, Findings& fi
         .Select(!is_crash && unexplained_run_counts[loss.rack] <= initial_count &&
                 unexplained_counts[loss.rack] <= other_count + initial_count)
         .Add([&] {
-          return fmt::format("{} gave up {} packets for the reason {}, which no fault explains",
+          return fmt::format("{} gave up {} packets for the reason {}, which no fault explains{}",
                              evidence.topology.switches[loss.rack].name, loss.packet_count,
-                             GetName(loss.reason));
+                             GetName(loss.reason), FindLikelyCause(loss, peers, outages));
         });
   }
 }
@@ -219,8 +194,7 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Findings& findin
     const Duration time = std::max(failure.time, Duration::zero());
     const FlowLoss loss{{}, rack, rack, 0, failure.time, failure.time, time, true};
     const LossCauses causes = outages.FindCauses(loss);
-    const bool has_cause =
-        failure.was_held ? causes.long_outage || causes.host_stall : !causes.empty();
+    const bool has_cause = failure.was_held ? causes.long_outage : !causes.empty();
     Require(outages.StaysStoppedFrom(rack, time) || has_cause, violations,
             "the port of host {} failed at {:.6f} s without a fault of {} that explains it",
             failure.host, ToSeconds(failure.time), topology.switches[rack].name);
@@ -282,30 +256,32 @@ void CheckSurvivors(const Evidence& evidence, OutageLog& outages, Findings& find
   const SwitchTotals totals = GetRunTotals(evidence);
   const uint64_t counted = totals.dropped.GetTotal() + totals.unconfirmed.GetTotal() -
                            CountOtherTraffic(evidence, &OtherTraffic::given_up) +
-                           totals.paused_in_custody + evidence.hosts.packets.sent - totals.accepted;
+                           totals.paused_in_custody + evidence.hosts.packets.sent -
+                           totals.accepted + CountHiddenInput(evidence, outages);
   const int64_t missing = CountMissingDataPackets(evidence);
   Require(missing == 0 || (has_cause && missing > 0 && std::cmp_less_equal(missing, counted)),
           findings.violations, "{} data packets between the surviving racks are not accounted for",
           missing);
 }
 
-// Returns BucketFindings::ambiguous_count.
-size_t CheckBuckets(const Evidence& evidence, Findings& findings) {
+// Returns BucketFindings::ambiguous_count. `earlier_count` packets from before the run can have
+// been confirmed in it.
+size_t CheckBuckets(const Evidence& evidence, uint64_t earlier_count, Findings& findings) {
   const FabricEvidence& fabric = evidence.fabric;
   const auto [count, ambiguous_count] = CompareBuckets(evidence);
   // The buckets are of all ports, and their first read can lag one commit.
   const bool has_other_traffic = std::ranges::any_of(fabric.other_traffic, [](const auto& traffic) {
     return traffic.accepted + traffic.confirmed > 0;
   });
-  Require(count <= fabric.totals.initial_in_custody, findings.Select(has_other_traffic),
+  Require(count <= earlier_count, findings.Select(has_other_traffic),
           "the ToRs confirmed {} packets that never arrived", count);
   return ambiguous_count;
 }
 
-void CheckReceived(const Evidence& evidence, Findings& findings) {
+void CheckReceived(const Evidence& evidence, uint64_t earlier_count, Findings& findings) {
   const SwitchTotals totals = GetRunTotals(evidence);
   const PacketTotals& packets = evidence.hosts.packets;
-  const uint64_t max_confirmed = packets.received + packets.corrupted + totals.initial_in_custody;
+  const uint64_t max_confirmed = packets.received + packets.corrupted + earlier_count;
   Require(totals.confirmed <= max_confirmed, findings.violations,
           "the ToRs confirmed {} packets, but hosts received only {}", totals.confirmed,
           packets.received);
@@ -385,8 +361,9 @@ Verdict JudgeAccounting(const Evidence& evidence) {
       rack_count);
   size_t ambiguous_count = 0;
   if (has_all_racks) {
-    CheckReceived(evidence, findings);
-    ambiguous_count = CheckBuckets(evidence, findings);
+    const uint64_t earlier_count = totals.initial_in_custody + CountHiddenInput(evidence, outages);
+    CheckReceived(evidence, earlier_count, findings);
+    ambiguous_count = CheckBuckets(evidence, earlier_count, findings);
   } else {
     CheckSurvivors(evidence, outages, findings);
   }
@@ -397,8 +374,7 @@ Verdict JudgeAccounting(const Evidence& evidence) {
           ToSeconds(evidence.fabric.unknown_switch_time));
   Verdict verdict{.violations = std::move(findings.violations)};
   verdict.Decide(packets.sent > 0 && ambiguous_count == 0 && findings.undecided.count == 0 &&
-                 !has_unexplained_switch && !findings.has_stall_loss &&
-                 !findings.has_partition_loss &&
+                 !has_unexplained_switch &&
                  (has_all_racks || !evidence.hosts.data_packets_to.empty()));
   verdict.detail =
       packets.sent == 0
@@ -416,10 +392,6 @@ Verdict JudgeAccounting(const Evidence& evidence) {
         "; undecided because unconfirmed arrivals after a wipe can hide a loss in {} buckets",
         ambiguous_count);
   }
-  if (findings.has_stall_loss)
-    verdict.detail += "; undecided because packets were given up in a stall of the hosts";
-  if (findings.has_partition_loss)
-    verdict.detail += "; undecided because packets were given up in a partition between machines";
   if (has_unexplained_switch) verdict.detail += "; a header listed an unknown switch";
   if (const uint64_t count = CountOtherTraffic(evidence, &OtherTraffic::given_up); count > 0) {
     verdict.detail += fmt::format("; {} of the lost packets were other programs'", count);

@@ -259,6 +259,8 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
                              &SwitchTotals::session_reset_count}) {
       totals.*count = std::max(totals.*count, initial.*count);
     }
+    evidence.initial_delivered_custody += static_cast<int64_t>(
+        initial.delivered - initial.confirmed - initial.unconfirmed.GetTotal());
     totals.Subtract(initial);
     totals.initial_in_custody = initial.final_in_custody + initial.paused_in_custody;
     totals.final_in_custody += initial.final_in_custody;

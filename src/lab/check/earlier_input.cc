@@ -1,11 +1,9 @@
 #include "lab/check/earlier_input.h"
 
 #include <algorithm>
-#include <optional>
 #include <set>
 
 #include "lab/check/host_evidence.h"
-#include "lab/check/outage_log.h"
 
 namespace suvi {
 namespace {
@@ -42,6 +40,23 @@ uint64_t GetMaxUncountedInput(const Evidence& evidence, const OutageLog& outages
   return count;
 }
 
+// Returns how many packets reached hosts that neither the run nor another port had sent, and that
+// no ToR held at the start.
+int64_t CountUnexplainedArrivals(const Evidence& evidence) {
+  const FabricEvidence& fabric = evidence.fabric;
+  // A packet that was held at the start need not arrive if it already had, or was then given up.
+  int64_t held_count = static_cast<int64_t>(fabric.totals.initial_in_custody) -
+                       std::max<int64_t>(fabric.initial_delivered_custody, 0);
+  for (const LossRecord& loss : fabric.losses) {
+    held_count -= std::min(GetEntry(fabric.initial_custody_packets, loss.rack),
+                           static_cast<int64_t>(loss.packet_count - loss.held_count));
+  }
+  const auto count = static_cast<int64_t>(
+      evidence.hosts.packets.foreign + CountOtherTraffic(evidence, &OtherTraffic::delivered) -
+      CountOtherTraffic(evidence, &OtherTraffic::confirmed) - fabric.added_rack_packets);
+  return std::max<int64_t>(count - std::max<int64_t>(held_count, 0), 0);
+}
+
 }  // namespace
 
 void CountEarlierInput(Evidence& evidence) {
@@ -51,21 +66,19 @@ void CountEarlierInput(Evidence& evidence) {
   }
 }
 
-Verdict JudgeWithEarlierInput(const Evidence& evidence, Verdict (*judge)(const Evidence&)) {
-  Verdict verdict = judge(evidence);
-  if (verdict.outcome != Outcome::kFail) return verdict;
-  const OutageLog outages(evidence);
-  std::optional<Evidence> alternative;
-  for (const RackId rack : ListInitiallyStoppedRacks(evidence.fabric)) {
-    const uint64_t count = GetMaxUncountedInput(evidence, outages, rack);
-    if (count == 0) continue;
-    if (!alternative) alternative = evidence;
-    MoveToInitialCustody(alternative->fabric, rack, count);
+bool CanHaveHiddenInput(const Evidence& evidence, const OutageLog& outages, RackId rack) {
+  return ListInitiallyStoppedRacks(evidence.fabric).contains(rack) &&
+         GetMaxUncountedInput(evidence, outages, rack) > 0;
+}
+
+int64_t CountHiddenInput(const Evidence& evidence, const OutageLog& outages,
+                         std::optional<RackId> rack) {
+  int64_t max_count = 0;
+  for (const RackId stopped_rack : ListInitiallyStoppedRacks(evidence.fabric)) {
+    if (rack.value_or(stopped_rack) != stopped_rack) continue;
+    max_count += static_cast<int64_t>(GetMaxUncountedInput(evidence, outages, stopped_rack));
   }
-  if (!alternative || judge(*alternative).outcome == Outcome::kFail) return verdict;
-  return {.detail = verdict.detail +
-                    "; undecided because a ToR can have accepted frames from before the run: " +
-                    verdict.violations.examples.front()};
+  return max_count == 0 ? 0 : std::min(max_count, CountUnexplainedArrivals(evidence));
 }
 
 }  // namespace suvi

@@ -3,15 +3,19 @@
 // custody. A packet of the run that it accepted twice would arrive as a duplicate.
 #pragma once
 
-#include "lab/check/verdicts.h"
+#include "lab/check/outage_log.h"
 
 namespace suvi {
 
 // Counts what such a ToR has accepted beyond the packets of its hosts as held at the start.
 void CountEarlierInput(Evidence& evidence);
 
-// That count is too low by the frames of the run that the ToR has left unread. Returns
-// judge(evidence), but kNotExercised instead of a failure that the highest possible count removes.
-Verdict JudgeWithEarlierInput(const Evidence& evidence, Verdict (*judge)(const Evidence&));
+// That count is too low by the packets of the run that the ToR of `rack` has left unread, since
+// each hides an earlier one. Returns whether there can be any.
+bool CanHaveHiddenInput(const Evidence& evidence, const OutageLog& outages, RackId rack);
+
+// Returns how many such packets, of `rack` or of all racks, were seen to reach a host.
+int64_t CountHiddenInput(const Evidence& evidence, const OutageLog& outages,
+                         std::optional<RackId> rack = std::nullopt);
 
 }  // namespace suvi

@@ -137,6 +137,7 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   Append(fabric.switch_snapshots, other.switch_snapshots);
   std::ranges::stable_sort(fabric.switch_snapshots, {},
                            [](const SwitchSnapshot& snapshot) { return snapshot.time.end; });
+  fabric.initial_delivered_custody += other.initial_delivered_custody;
   fabric.peak_undelivered_confirmations =
       std::max(fabric.peak_undelivered_confirmations, other.peak_undelivered_confirmations);
   Append(fabric.other_traffic, other.other_traffic);

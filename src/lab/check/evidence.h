@@ -415,6 +415,9 @@ struct FabricEvidence {
   // The most by which `confirmed` exceeded `delivered` in a poll. Zero unless one machine has every
   // ToR.
   uint64_t peak_undelivered_confirmations = 0;
+  // At the start: the ToRs' deliveries less their confirmed and unconfirmed packets. Over all
+  // machines, at least this much of SwitchTotals::initial_in_custody had already reached its host.
+  int64_t initial_delivered_custody = 0;
   // One entry for each rack that had any.
   std::vector<OtherTraffic> other_traffic;
   // What the ToRs that `suvi apply` added during the run have accepted.

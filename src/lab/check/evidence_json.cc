@@ -87,7 +87,8 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             input_losses, switch_snapshots, unexpected_arrivals, other_traffic,
             peak_undelivered_confirmations, remote_sends, sparse_remote_sends, bucket_confirmations,
             initial_custody_packets, added_rack_packets, unknown_switch_time, has_wait_samples,
-            waits, class_loads, inversions, largest_flows, bucket_digests)
+            waits, class_loads, inversions, largest_flows, bucket_digests,
+            initial_delivered_custody)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,

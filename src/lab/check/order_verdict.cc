@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "lab/check/earlier_input.h"
 #include "lab/check/host_evidence.h"
 #include "lab/check/machine_faults.h"
 #include "lab/check/outage_log.h"
@@ -42,8 +43,9 @@ std::vector<CrashCounts> ListCountedLosses(const Evidence& evidence, const Outag
     const uint64_t max_count = CountRunLosses(evidence, rack);
     counts[rack].total = std::min(counts[rack].ingress + counts[rack].egress, max_count);
     if (outages.HasCrashed(rack)) {
-      counts[rack].unread = std::clamp<int64_t>(CountUnreadPackets(evidence, rack), 0,
-                                                outages.GetMaxUnreadCount(rack));
+      counts[rack].unread = std::clamp<int64_t>(
+          CountUnreadPackets(evidence, rack) + CountHiddenInput(evidence, outages, rack), 0,
+          outages.GetMaxUnreadCount(rack));
       counts[rack].held += counts[rack].unread;
       counts[rack].ingress += counts[rack].unread;
       counts[rack].total += counts[rack].unread;
@@ -101,11 +103,8 @@ bool IsDecidedLocally(const Evidence& evidence, const FlowLoss& loss) {
 
 struct LossFindings {
   size_t exempt_flow_count = 0;
-  // Another machine has the receiver's record, the counters or the fault that decide a loss.
-  bool needs_merge = false;
-  // Flows with a loss that needs a stall of the traffic hosts, or a partition, for its explanation.
-  size_t stalled_flow_count = 0;
-  size_t partitioned_flow_count = 0;
+  // Flows with a loss that the record, the counters or a fault of another machine decide.
+  size_t unjudged_flow_count = 0;
 };
 
 LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
@@ -113,37 +112,35 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
   OutageLog outages(evidence);
   std::vector<CrashCounts> lost(evidence.topology.addresses.rack_count());
   std::set<std::string_view> exempt_flows;
-  std::set<std::string_view> stalled_flows;
-  std::set<std::string_view> partitioned_flows;
+  std::set<std::string_view> unjudged_flows;
   bool has_long_outage = false;
-  bool needs_merge = false;
   const bool is_partial = !HasAllSurvivors(evidence);
   for (const FlowLoss& loss : evidence.hosts.flow_losses) {
     const LossCauses causes = outages.FindCauses(loss);
-    if (is_partial &&
-        (causes.empty() ? !IsDecidedLocally(evidence, loss) : !is_covered[loss.source])) {
-      needs_merge = true;
+    if (is_partial && (causes.empty() ? !IsDecidedLocally(evidence, loss)
+                                      : !is_covered[loss.source] ||
+                                            CanHaveHiddenInput(evidence, outages, loss.source))) {
+      unjudged_flows.insert(loss.flow);
       continue;
     }
     if (causes.empty()) {
       violations.Add([&] {
         return fmt::format(
             "{} {} at {:.6f} s or later, without a crash of its source ToR, a loss of state or an "
-            "outage of hold_timeout",
+            "outage of hold_timeout{}",
             loss.flow,
             loss.packet_count == 0
                 ? "did not complete, and sent"
                 : fmt::format("lost {} packets, the last sent", loss.packet_count),
-            ToSeconds(loss.last_send));
+            ToSeconds(loss.last_send),
+            outages.FindLikelyCause(
+                loss.source, loss.destination,
+                {loss.first_send, loss.has_resumed ? loss.end : loss.notice_time}));
       });
       continue;
     }
-    const bool is_undecided = !causes.long_outage && (causes.host_stall || causes.partition);
-    (!is_undecided       ? exempt_flows
-     : causes.host_stall ? stalled_flows
-                         : partitioned_flows)
-        .insert(loss.flow);
-    if (causes.long_outage || is_undecided) {
+    exempt_flows.insert(loss.flow);
+    if (causes.long_outage) {
       has_long_outage |= is_covered[loss.source] && is_covered[loss.destination];
       continue;
     }
@@ -156,8 +153,8 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
     counts.held += loss.packet_count;
     if (!causes.is_ingress_dead_at_end) counts.unread += loss.packet_count;
   }
-  CheckCrashCounts(evidence, outages, lost, has_long_outage || needs_merge, violations);
-  return {exempt_flows.size(), needs_merge, stalled_flows.size(), partitioned_flows.size()};
+  CheckCrashCounts(evidence, outages, lost, has_long_outage || !unjudged_flows.empty(), violations);
+  return {exempt_flows.size(), unjudged_flows.size()};
 }
 
 }  // namespace
@@ -176,19 +173,11 @@ Verdict JudgeOrder(const Evidence& evidence) {
     verdict.detail +=
         fmt::format("; {} flows lost packets to a ToR crash or to hold_timeout", exempt_count);
   }
-  if (findings.stalled_flow_count > 0) {
-    verdict.detail +=
-        fmt::format("; undecided because {} flows lost packets in a stall of the hosts",
-                    findings.stalled_flow_count);
+  if (findings.unjudged_flow_count > 0) {
+    verdict.detail += fmt::format("; {} flows lost packets that this result alone cannot judge",
+                                  findings.unjudged_flow_count);
   }
-  if (findings.partitioned_flow_count > 0) {
-    verdict.detail +=
-        fmt::format("; undecided because {} flows lost packets in a partition between machines",
-                    findings.partitioned_flow_count);
-  }
-  verdict.Decide(hosts.packets.received > 0 && findings.stalled_flow_count == 0 &&
-                     findings.partitioned_flow_count == 0,
-                 findings.needs_merge);
+  verdict.Decide(hosts.packets.received > 0, /*needs_merge=*/findings.unjudged_flow_count > 0);
   return verdict;
 }
 

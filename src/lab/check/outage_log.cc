@@ -138,13 +138,17 @@ bool OutageLog::HasLongOutage(RackId source, RackId destination, Interval count_
                     GetMaxHoldTime(source));
 }
 
-bool OutageLog::HasHostStall(RackId source, RackId destination, Interval count_time) {
-  return IsInEffect(ListHostStalls(source, destination), count_time, source, destination, {});
-}
-
-bool OutageLog::HasPartition(RackId source, RackId destination, Interval count_time) {
-  return IsInEffect(partitions_.ListPartitions(source, destination), count_time, source,
-                    destination, GetMaxHoldTime(source));
+std::string_view OutageLog::FindLikelyCause(RackId source, RackId destination,
+                                            Interval count_time) {
+  if (!has_timeout_loss_[source]) return "";
+  if (IsInEffect(ListHostStalls(source, destination), count_time, source, destination, {})) {
+    return "; likely cause: the destination's traffic hosts did not run for hold_timeout";
+  }
+  if (IsInEffect(partitions_.ListPartitions(source, destination), count_time, source, destination,
+                 GetMaxHoldTime(source))) {
+    return "; likely cause: the links between their machines were silent for hold_timeout";
+  }
+  return "";
 }
 
 Duration OutageLog::GetMaxHoldTime(RackId source) const {
@@ -155,9 +159,6 @@ std::vector<Interval> OutageLog::ListHostStalls(RackId source, RackId destinatio
   const FabricEvidence& fabric = evidence_.fabric;
   const auto machine = std::ranges::find(
       fabric.machines, GetMachine(evidence_.topology, destination), &MachineEvidence::address);
-  const auto is_timeout = [&](const LossRecord& loss) {
-    return loss.rack == source && loss.reason == LossReason::kHoldTimeout;
-  };
   if (machine == fabric.machines.end()) return {};
   // The exact test reads all snapshots, and a busy machine has hundreds of short stalls.
   const Duration min_timeout =
@@ -166,7 +167,6 @@ std::vector<Interval> OutageLog::ListHostStalls(RackId source, RackId destinatio
   std::ranges::copy_if(
       machine->host_stalls, std::back_inserter(stalls),
       [&](const Interval& stall) { return stall.end - stall.begin >= min_timeout; });
-  if (stalls.empty() || std::ranges::none_of(fabric.losses, is_timeout)) return {};
   std::erase_if(stalls, [&](const Interval& stall) {
     return stall.end - stall.begin < std::min(evidence_.GetHoldTimeout(source, stall),
                                               evidence_.GetHoldTimeout(destination, stall));
@@ -232,14 +232,9 @@ LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
   // The delay of the news takes a search of the fabric, and adds nothing to such an outage.
   const std::vector<Interval> deaths =
       is_last_covered ? deaths_[loss.destination] : ListDeathsSeenBySource(loss);
-  const LossCauses causes{has_cause(crashes),
-                          has_cause(state_losses_[loss.source]),
-                          IsDeadAtEnd(loss.source) && has_cause(crashes.last(1)),
-                          has_cause(deaths),
-                          has_long_outage,
-                          has_cause(ListHostStalls(loss.source, loss.destination)),
-                          has_timeout_loss_[loss.source] &&
-                              has_cause(partitions_.ListPartitions(loss.source, loss.destination))};
+  const LossCauses causes{has_cause(crashes), has_cause(state_losses_[loss.source]),
+                          IsDeadAtEnd(loss.source) && has_cause(crashes.last(1)), has_cause(deaths),
+                          has_long_outage};
   return is_last_covered ? causes : LossCauses();
 }
 

@@ -12,9 +12,7 @@ namespace suvi {
 
 // The events that can have caused a loss.
 struct LossCauses {
-  [[nodiscard]] bool empty() const {
-    return !ingress_crash && !egress_state_loss && !long_outage && !host_stall && !partition;
-  }
+  [[nodiscard]] bool empty() const { return !ingress_crash && !egress_state_loss && !long_outage; }
 
   // By itself, it loses only the frames of GetMaxUnreadCount, or that the ToR holds at the end.
   bool ingress_crash = false;
@@ -24,11 +22,6 @@ struct LossCauses {
   bool egress_state_loss = false;
   // The racks had no path, or a ToR did not run, for hold_timeout.
   bool long_outage = false;
-  // The destination's hosts did not run for that long. That is no fault of the fabric, and no
-  // exception: it only makes a loss undecidable.
-  bool host_stall = false;
-  // The same holds for one of PartitionLog.
-  bool partition = false;
 };
 
 class OutageLog {
@@ -56,10 +49,10 @@ class OutageLog {
   [[nodiscard]] bool HasLostState(RackId rack, Interval count_time) const;
   bool HasPeerLostState(RackId source, RackId destination, Interval count_time);
   bool HasLongOutage(RackId source, RackId destination, Interval count_time);
-  // The same for a stall of hold_timeout of the hosts of `destination`. The ToRs give nothing up
-  // once they have learned of its end.
-  bool HasHostStall(RackId source, RackId destination, Interval count_time);
-  bool HasPartition(RackId source, RackId destination, Interval count_time);
+  // Returns a clause for the description of a violation, or "": the event without a record in the
+  // fault log that can have made `source` give up packets within `count_time`. It exempts nothing,
+  // since a defect of the fabric can be its cause.
+  std::string_view FindLikelyCause(RackId source, RackId destination, Interval count_time);
   // An event is a cause if the packets were sent before its end, and could still be held at its
   // start. There is none unless one covers the last packet. For the destination's ToR the event is
   // its death alone, since the source must hold what its hosts send afterwards.
@@ -86,8 +79,7 @@ class OutageLog {
   [[nodiscard]] Duration GetMaxHoldTime(RackId source) const;
   const SourceOutages& GetOutages(RackId source);
   const Outages& GetLongOutages(RackId source) { return GetOutages(source).long_outages; }
-  // Returns the stalls of the hosts of `destination` that lasted for hold_timeout. There is none
-  // unless the ToR of `source` has given up packets for that reason.
+  // Returns the stalls of the hosts of `destination` that lasted for hold_timeout.
   [[nodiscard]] std::vector<Interval> ListHostStalls(RackId source, RackId destination) const;
   // Returns the deaths of the destination's ToR, each extended by the excess delay of its news.
   [[nodiscard]] std::vector<Interval> ListDeathsSeenBySource(const FlowLoss& loss) const;

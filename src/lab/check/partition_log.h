@@ -5,8 +5,8 @@
 
 namespace suvi {
 
-// A partition shows only as silent wires, and so would a switch that fails to read them. It thus
-// makes a loss undecidable, and is no exception.
+// A partition shows only as silent wires, and so would a switch that fails to read them. It is
+// thus only the likely cause of a loss, and no exception.
 class PartitionLog {
  public:
   // `evidence` must outlive the log.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "lab/check/earlier_input.h"
 #include "lab/check/fabric_state.h"
 
 namespace suvi {
@@ -70,8 +69,8 @@ bool Verdicts::HasBrokenPromise() const {
 
 Verdicts JudgePromises(const Evidence& evidence) {
   Verdicts verdicts;
-  verdicts[Promise::kOrder] = JudgeWithEarlierInput(evidence, JudgeOrder);
-  verdicts[Promise::kAccounting] = JudgeWithEarlierInput(evidence, JudgeAccounting);
+  verdicts[Promise::kOrder] = JudgeOrder(evidence);
+  verdicts[Promise::kAccounting] = JudgeAccounting(evidence);
   verdicts[Promise::kFailover] = JudgeFailover(evidence, verdicts.failover);
   verdicts[Promise::kFallback] = JudgeFallback(evidence);
   verdicts[Promise::kBalance] = JudgeBalance(evidence, verdicts.balance);

@@ -297,30 +297,43 @@ TEST(HiddenViolationTest, OnlyATorThatWasStoppedAtTheStartCanAcceptEarlierFrames
 }
 
 // Three packets of the run stay unread, while the ToR accepts `earlier_count` from before the run.
-Verdicts JudgeEarlierFramesBesideUnreadOnes(int earlier_count, int excess_delivery_count = 0) {
+// It confirms another `hidden_loss_count` of the run, which never arrive. It starts with
+// `held_count` packets, of which half have already been delivered.
+Verdicts JudgeEarlierFramesBesideUnreadOnes(int earlier_count, int excess_delivery_count = 0,
+                                            int hidden_loss_count = 0, int held_count = 0) {
   ScriptedRun run;
+  SwitchCounters& counters = run.GetCounters("tor-0-0");
+  counters.accepted.Add(held_count);
+  run.GetCounters("tor-1-0").delivered.Add(held_count / 2);
   run.Start({.initial_faults = {{.action = FaultAction::kKill, .target = run.GetId("tor-0-0")}}});
   run.Inject("restart", "tor-0-0");
   run.AddCompletedFlow(kInterPodFlow);
-  SwitchCounters& counters = run.GetCounters("tor-0-0");
-  for (int index = 0; index < 3; ++index) run.LosePacket(0, LossReason::kIngressCrash);
-  counters.unconfirmed[LossReason::kIngressCrash].Add(-3);
+  for (int index = 0; index < 3 + hidden_loss_count; ++index)
+    run.LosePacket(0, LossReason::kIngressCrash);
+  counters.unconfirmed[LossReason::kIngressCrash].Add(-3 - hidden_loss_count);
+  run.AddConfirmations(0, hidden_loss_count);
   counters.accepted.Add(earlier_count - 3);
-  counters.confirmed.Add(earlier_count);
-  run.GetCounters("tor-1-0").delivered.Add(earlier_count + excess_delivery_count);
-  run.records.hosts[kInterPodFlow.destination].foreign_packets = earlier_count;
+  counters.confirmed.Add(earlier_count + held_count);
+  run.GetCounters("tor-1-0").delivered.Add(earlier_count + held_count / 2 + excess_delivery_count);
+  run.records.hosts[kInterPodFlow.destination].foreign_packets = earlier_count + held_count / 2;
   run.Inject("kill", "tor-0-0");
   return run.Finish().verdicts;
 }
 
-TEST(HiddenViolationTest, EarlierFramesBesideUnreadOnesAreUndecided) {
-  EXPECT_THAT(JudgeEarlierFramesBesideUnreadOnes(0)[Promise::kAccounting], Passes());
-  for (const int earlier_count : {2, 5}) {
-    const Verdicts verdicts = JudgeEarlierFramesBesideUnreadOnes(earlier_count);
-    EXPECT_THAT(verdicts[Promise::kOrder], IsNotExercised());
-    EXPECT_THAT(verdicts[Promise::kAccounting], IsNotExercised());
+TEST(HiddenViolationTest, EarlierFramesBesideUnreadOnesHideNoLoss) {
+  for (const auto& [earlier_count, held_count] :
+       {std::pair(0, 0), {2, 0}, {5, 0}, {0, 8}, {2, 8}}) {
+    SCOPED_TRACE(testing::Message() << earlier_count << " " << held_count);
+    const Verdicts verdicts = JudgeEarlierFramesBesideUnreadOnes(earlier_count, 0, 0, held_count);
+    EXPECT_THAT(verdicts[Promise::kOrder], Passes());
+    EXPECT_THAT(verdicts[Promise::kAccounting], Passes());
+    const Verdicts with_loss = JudgeEarlierFramesBesideUnreadOnes(earlier_count, 0, 1, held_count);
+    EXPECT_THAT(with_loss[Promise::kOrder], FailsWith("lost 4 packets"));
+    if (held_count == 0) {
+      EXPECT_THAT(with_loss[Promise::kAccounting], FailsWith("confirmed"));
+    }
   }
-  EXPECT_THAT(JudgeEarlierFramesBesideUnreadOnes(2, 4)[Promise::kAccounting],
+  EXPECT_THAT(JudgeEarlierFramesBesideUnreadOnes(2, 1)[Promise::kAccounting],
               FailsWith("deliveries"));
 }
 

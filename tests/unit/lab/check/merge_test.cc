@@ -200,15 +200,18 @@ Verdicts JudgePartition(const std::vector<std::string>& neighbors, int period_co
   return MergeRunResults(std::move(parts)).verdicts;
 }
 
-TEST(MergeTest, OnlyALongPartitionOfAllPathsMakesATimeoutUndecided) {
+TEST(MergeTest, LossInAPartitionFailsAndNamesItOnlyIfItCutAllPathsForTheHoldTimeout) {
   const std::vector<std::string> neighbors = {"agg-1-0", "agg-1-1"};
   const Verdicts explained = JudgePartition(neighbors, 100);
-  EXPECT_THAT(explained[Promise::kOrder], IsNotExercised());
-  EXPECT_THAT(explained[Promise::kAccounting], IsNotExercised());
+  const auto names_partition = FailsWith("likely cause: the links between their machines");
+  EXPECT_THAT(explained[Promise::kOrder], names_partition);
+  EXPECT_THAT(explained[Promise::kAccounting], names_partition);
   for (const Verdicts& verdicts : {JudgePartition({"agg-1-0"}, 100), JudgePartition(neighbors, 80),
                                    JudgePartition(neighbors, 100, 2000)}) {
     EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("without a crash"));
     EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("no fault explains"));
+    EXPECT_THAT(verdicts[Promise::kOrder], testing::Not(names_partition));
+    EXPECT_THAT(verdicts[Promise::kAccounting], testing::Not(names_partition));
   }
 }
 

@@ -231,11 +231,15 @@ Verdicts JudgeHostStall(Ipv4Address address, Interval stall,
   return MergeRunResults(std::move(parts)).verdicts;
 }
 
-TEST(HostStallTest, OnlyALongStallOfTheDestinationMakesATimeoutUndecided) {
+TEST(HostStallTest, LossInAStallFailsAndNamesOnlyALongStallOfTheDestination) {
   const Interval stall{1000 * kPeriod, 1100 * kPeriod};
   const Verdicts explained = JudgeHostStall(2, stall);
-  EXPECT_THAT(explained[Promise::kOrder], IsNotExercised());
-  EXPECT_THAT(explained[Promise::kAccounting], IsNotExercised());
+  const auto names_stall = FailsWith("likely cause: the destination's traffic hosts");
+  EXPECT_THAT(explained[Promise::kOrder], names_stall);
+  EXPECT_THAT(explained[Promise::kAccounting], names_stall);
+  EXPECT_THAT(JudgeHostStall(1, stall)[Promise::kOrder], testing::Not(names_stall));
+  EXPECT_THAT(JudgeHostStall(2, {stall.begin, stall.end - kPeriod})[Promise::kAccounting],
+              testing::Not(names_stall));
   for (const Verdicts& verdicts :
        {JudgeHostStall(1, stall), JudgeHostStall(2, {stall.begin, stall.end - kPeriod}),
         JudgeHostStall(2, {Duration::zero(), 100 * kPeriod}),
