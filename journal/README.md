@@ -63,6 +63,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [tools-at-scale.md](tools-at-scale.md) | `workload`, `run`, `report` and `simulate` with 32 million flows, and the swing of `large` |
 | [run-evaluation.md](run-evaluation.md) | Time and memory of `suvi run` for 4 million flows |
 | [checker.md](checker.md) | Judging the promises from outside |
+| [loss-verdicts.md](loss-verdicts.md) | A loss fails unless its fault is on record; the exemptions that remain |
 | [observed-verdicts.md](observed-verdicts.md) | Verdicts that rest only on what was observed, and each changed excuse |
 | [test-review.md](test-review.md) | Whether each changed verdict and fault test is as strict |
 | [loosened-checks.md](loosened-checks.md) | For each loosened check and each added limit, whether the check or the system was wrong |

@@ -10,3 +10,5 @@ because only logged faults and machines without a result made an outage.
 | **Overlapping silences of `hold_timeout` form one partition. A loss between racks that it separates is undecided** | One search for each partition and source. It can overstate a partition, but never makes a verdict pass |
 
 Test: `OnlyALongPartitionOfAllPathsMakesATimeoutUndecided`. A silent link beside a working one, a shorter silence, and a loss long afterwards still fail.
+
+Since 0.6.0, [such a loss fails again](../loss-verdicts.md), and the partition is only named.
