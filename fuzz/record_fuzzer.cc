@@ -22,6 +22,8 @@ void ParseRecord(Bytes bytes) {
     const DataHeader& header = parsed->header;
     AbortUnless(header.base > 0 && header.sequence - header.base < kSequenceWindow &&
                 header.predecessor < header.sequence);
+    AbortUnless(!header.part ||
+                header.part->offset() + parsed->ip_packet.size() <= header.part->run_size);
   }
 }
 

@@ -102,6 +102,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [classes-at-the-edge.md](classes-at-the-edge.md) | Classes in admission, in the channels and at the host port |
 | [fragments-across-classes.md](fragments-across-classes.md) | Keeping datagrams reassemblable while classes pass each other |
 | [packet-runs.md](packet-runs.md) | Runs of a stream host's packets |
+| [run-parts.md](run-parts.md) | Sending a run in parts |
 | [port-classes.md](port-classes.md) | Classes on TAP and stream ports |
 | [class-results.md](class-results.md) | Classes in results, and recording other programs |
 | [training-workloads.md](training-workloads.md) | Training jobs, and classes in the traffic hosts |

@@ -104,9 +104,10 @@ void EmulatedWires::SampleHeader(const Packet& packet, RoutedRecord record) {
   const std::optional<DataRecord> data = ParseDataRecord(record);
   if (!data) return;
   const size_t count = std::min(record.visited_count(), HeaderSample::kMaxVisitedCount);
+  const uint64_t part_index = data->header.part ? data->header.part->index : 0;
   HeaderSample sample{.time = now_,
                       .sequence = data->header.sequence,
-                      .transmit_timestamp = data->header.timestamp,
+                      .transmit_timestamp = data->header.timestamp | part_index << 56,
                       .ingress_incarnation = data->header.ingress_incarnation,
                       .flow_hash = data->header.flow_hash,
                       .destination_rack = record.destination_rack(),

@@ -125,6 +125,7 @@ struct HeaderSample {
   // A copy is identified by visited[0], destination_rack, destination_port, traffic_class,
   // ingress_incarnation, sequence and transmit_timestamp.
   uint64_t sequence;
+  // The parts of a run are copies too, so the highest byte has RunPart::index.
   uint64_t transmit_timestamp;
   Incarnation ingress_incarnation;
   uint32_t flow_hash;

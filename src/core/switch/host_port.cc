@@ -20,8 +20,6 @@ constexpr int kErrorBurstCount = 16;
 constexpr int kPeriodsToResume = 30;
 constexpr int kRoundTripsToResume = 4;
 constexpr size_t kMinRunsPerWindow = 2;
-// The headers of a sealed datagram, and of a record with its labels.
-constexpr size_t kMaxRunOverhead = 256;
 
 bool IsMulticast(Bytes mac) { return (mac[0] & 1) != 0; }
 
@@ -127,12 +125,8 @@ size_t HostPort::GetMaxRunPacketCount(IpAddress destination, TrafficClass traffi
   if (max_count == 1) return 1;
   const std::optional<HostLocation> host = context_.config.addresses.FindOwner(destination);
   if (!host || !ReserveRunSlot()) return 1;
-  if (const Settings& settings = context_.config.settings; !settings.max_run_packets) {
-    const size_t unsplit_count =
-        (settings.underlay_mtu.value() - kMaxRunOverhead) / settings.host_mtu;
-    max_count = std::clamp<size_t>(
-        std::max(unsplit_count, ingress_.GetRunLimit(host->rack).GetPacketCount()), 1, max_count);
-  }
+  max_count = std::min(max_count,
+                       ingress_.GetRunLimit(host->rack).GetPacketCount(context_.config.settings));
   const double size = ingress_.GetWindowSize({*host, traffic_class}) / kMinRunsPerWindow;
   return static_cast<size_t>(std::clamp<double>(size / context_.limits.host_mtu, 1, max_count));
 }

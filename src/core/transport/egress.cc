@@ -58,6 +58,12 @@ void Egress::LoadPorts() const {
   }
 }
 
+inline bool Egress::IsAcceptablePayload(Bytes payload, size_t packet_count) const {
+  const size_t ip_size = GetLargestPacketSize(payload.data(), payload.size(), packet_count);
+  return ip_size == 0 ||
+         (ip_size >= GetFixedHeaderSize(payload.data()) && ip_size <= context_.limits.host_mtu);
+}
+
 bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
   const std::optional<DataRecord> data = ParseDataRecord(record);
   if (!data) return false;
@@ -66,12 +72,7 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
     ReportUnknownPort(record.source_rack(), header);
     return true;
   }
-  const size_t ip_size =
-      GetLargestPacketSize(data->ip_packet.data(), data->ip_packet.size(), header.packet_count);
-  if (ip_size != 0 && (ip_size < GetFixedHeaderSize(data->ip_packet.data()) ||
-                       ip_size > context_.limits.host_mtu)) {
-    return false;
-  }
+  if (!header.part && !IsAcceptablePayload(data->ip_packet, header.packet_count)) return false;
   const EgressChannelKey key{record.source_rack(), header.host_port, header.traffic_class};
   const Channel& channel = GetChannel(key);
   const bool is_owner = key.traffic_class == kDefaultClass &&
@@ -108,10 +109,9 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
                                header.flow_hash);
     }
     ScheduleAck(active, context_.now);
-  } else {
-    HandleCopy(active, *data, storage);
+    return true;
   }
-  return true;
+  return HandleCopy(active, *data, storage);
 }
 
 // A channel belongs to one ingress incarnation. Incarnations have no order, so a new one proves
@@ -238,9 +238,13 @@ bool Egress::ReserveLogSpace() {
 
 // Copies that wait for others may fill the buffer, so it admits one packet of each channel that is
 // ready. That can be the one for which the gate waits.
-bool Egress::TryAdmit(const ActiveChannel& active, bool is_ready) {
+bool Egress::TryAdmit(const ActiveChannel& active, const DataHeader& header, bool is_ready) {
   const size_t packet_count = GetBuffer(active.key).packet_count;
   if (packet_count < context_.limits.egress_buffer) return true;
+  // A partial run is not queued, so only the channel's oldest sequence can be that one.
+  const uint64_t oldest = active.window.cumulative();
+  if ((header.part && header.sequence != oldest) || active.window.FindPartialRun(oldest) != nullptr)
+    return false;
   if (!is_ready || active.channel->queued_count == 0) return is_ready;
   const bool uses_reserve =
       packet_count < context_.limits.egress_buffer + SwitchLimits::kGateReserve &&
@@ -249,31 +253,79 @@ bool Egress::TryAdmit(const ActiveChannel& active, bool is_ready) {
   return uses_reserve;
 }
 
-void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage) {
+void Egress::DiscardPartialRun(ActiveChannel& active, uint64_t sequence) {
+  Packet* run = active.window.TakePartialRun(sequence);
+  if (run == nullptr) return;
+  AddPacketCount(active.key, -run->packet_count);
+  context_.counters.discarded[DiscardReason::kDuplicate].Add(std::popcount(run->received_parts));
+  context_.pool.Release(run);
+}
+
+// From its first part on, a run takes its whole size of the buffer.
+Packet* Egress::JoinPart(ActiveChannel& active, const DataRecord& data) {
+  const RunPart part = *data.header.part;
+  Packet* run = active.window.FindPartialRun(data.header.sequence);
+  if (run == nullptr || run->ip_size != part.run_size ||
+      run->packet_count != part.run_packet_count) {
+    DiscardPartialRun(active, data.header.sequence);
+    run = context_.pool.AllocateIpPacket(part.run_size);
+    run->sequence = data.header.sequence;
+    run->packet_count = part.run_packet_count;
+    AddPacketCount(active.key, run->packet_count);
+    active.window.HoldPartialRun(run);
+    ListHoldingChannel(active);
+  }
+  const RunPartSet bit = RunPartSet{1} << part.index;
+  if ((run->received_parts & bit) != 0)
+    context_.counters.discarded[DiscardReason::kDuplicate].Add();
+  run->received_parts |= bit;
+  run->ready_time = std::max(run->ready_time, context_.pool.ready_time());
+  std::ranges::copy(data.ip_packet, run->ip_packet() + part.offset());
+  if (run->received_parts != GetAllRunParts(run->packet_count)) return nullptr;
+  AddPacketCount(active.key, -run->packet_count);
+  return active.window.TakePartialRun(run->sequence);
+}
+
+bool Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage) {
   const DataHeader& header = data.header;
-  auto& discarded = context_.counters.discarded;
-  if (active.window.IsDuplicate(header.sequence))
-    return discarded[DiscardReason::kDuplicate].Add(header.packet_count);
+  const auto discard = [&](DiscardReason reason) {
+    context_.counters.discarded[reason].Add(header.packet_count);
+    return true;
+  };
+  if (active.window.IsDuplicate(header.sequence)) return discard(DiscardReason::kDuplicate);
   if (!ports_[header.host_port].is_connected || active.channel->is_sealed)
-    return discarded[DiscardReason::kHostDisconnected].Add(header.packet_count);
+    return discard(DiscardReason::kHostDisconnected);
   const bool is_ready =
       active.window.IsReady(header.sequence, header.predecessor, header.is_fragment) ||
       context_.config.settings.unsafe_disable_ordering;
-  if (!TryAdmit(active, is_ready) ||
-      (header.sequence != active.window.cumulative() && !ReserveLogSpace())) {
-    return discarded[DiscardReason::kEgressFull].Add(header.packet_count);
+  const bool is_admitted = active.window.FindPartialRun(header.sequence) != nullptr;
+  if (!is_admitted && (!TryAdmit(active, header, is_ready) ||
+                       (header.sequence != active.window.cumulative() && !ReserveLogSpace()))) {
+    return discard(DiscardReason::kEgressFull);
   }
 
-  Packet* packet = storage != nullptr ? storage->ShareIpPacket(data.ip_packet)
-                                      : context_.pool.CopyIpPacket(data.ip_packet);
+  Packet* packet = nullptr;
+  if (header.part) [[unlikely]] {
+    packet = JoinPart(active, data);
+    if (packet == nullptr) return true;
+    const Bytes run(packet->ip_packet(), packet->ip_size);
+    if (!IsValidRun(run, packet->packet_count) || !IsAcceptablePayload(run, packet->packet_count)) {
+      context_.pool.Release(packet);
+      return false;
+    }
+  } else {
+    if (is_admitted) DiscardPartialRun(active, header.sequence);
+    packet = storage != nullptr ? storage->ShareIpPacket(data.ip_packet)
+                                : context_.pool.CopyIpPacket(data.ip_packet);
+    packet->packet_count = header.packet_count;
+  }
   packet->sequence = header.sequence;
   packet->predecessor = header.predecessor;
   packet->flow_hash = header.flow_hash;
   packet->is_fragment = header.is_fragment;
-  packet->packet_count = header.packet_count;
   if (packet->ip_size > 0)
     packet->sender = FindSender(former_addresses_ ? *former_addresses_ : context_.config.addresses,
-                                data.ip_packet);
+                                Bytes(packet->ip_packet(), packet->ip_size));
   packet->source_rack = active.key.source_rack;
   packet->traffic_class = active.key.traffic_class;
   packet->owner = header.ingress_incarnation;
@@ -284,8 +336,9 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* s
     Enqueue(active, packet);
   } else {
     active.window.Hold(packet);
-    if (!std::exchange(active.is_listed, true)) holding_channels_.push_back(&active);
+    ListHoldingChannel(active);
   }
+  return true;
 }
 
 void Egress::Enqueue(ActiveChannel& active, Packet* packet) {
@@ -523,7 +576,8 @@ void Egress::SendReport(ActiveChannel& active) {
 
 void Egress::SendAck(RackId destination, const Ack& ack) {
   if (destination >= context_.config.addresses.rack_count()) return;
-  Packet* packet = context_.pool.Allocate(GetMaxAckSize(ack.run_count) + kMaxAddedSize);
+  Packet* packet =
+      context_.pool.Allocate(GetMaxAckSize(ack.run_count, ack.partial_run_count) + kMaxAddedSize);
   packet->output_size = WriteAckRecord(destination, ack, packet->buffer);
   router_.SendControl(packet);
 }

@@ -211,8 +211,16 @@ class Egress {
     return gate != nullptr ? gate->CountHeldPackets(key.source_rack, key.traffic_class)
                            : FragmentGate::HeldCounts();
   }
-  bool TryAdmit(const ActiveChannel& active, bool is_ready);
-  void HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage);
+  bool TryAdmit(const ActiveChannel& active, const DataHeader& header, bool is_ready);
+  [[nodiscard]] bool IsAcceptablePayload(Bytes payload, size_t packet_count) const;
+  // Returns false if the record is the last part of an invalid run.
+  bool HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage);
+  // Returns the run, which the window no longer has, if `data` completes it.
+  Packet* JoinPart(ActiveChannel& active, const DataRecord& data);
+  void DiscardPartialRun(ActiveChannel& active, uint64_t sequence);
+  void ListHoldingChannel(ActiveChannel& active) {
+    if (!std::exchange(active.is_listed, true)) holding_channels_.push_back(&active);
+  }
   void Enqueue(ActiveChannel& active, Packet* packet);
   void ReleaseReadyPackets(ActiveChannel& active);
   void PushPacket(EgressChannelKey key, const Channel& channel, Packet* packet);

@@ -258,15 +258,15 @@ void IngressChannel::ResendLostPackets() {
   for (Packet* packet = unreceived_.front(); packet != nullptr && IsWithinGrant(*packet);
        packet = packet->next_unreceived) {
     ++thread_work_count.scanned_entries;
-    if (packet->send_state != SendState::kLost) continue;
-    if (window_.GetSendTime() > context_.now || !path_.HasCapacity(context_.now) ||
-        !CanUseUplink()) {
-      return;
+    if (!NeedsTransmission(*packet)) continue;
+    if (!CanResend()) return;
+    if (FindDividedRun(*packet) == nullptr) packet->is_retransmitted = true;
+    if (packet->send_state == SendState::kLost) {
+      context_.waits.ReportIngressWait(WaitKind::kRetransmission, *packet, packet->state_time,
+                                       context_.now);
     }
-    packet->is_retransmitted = true;
-    context_.waits.ReportIngressWait(WaitKind::kRetransmission, *packet, packet->state_time,
-                                     context_.now);
     Transmit(*packet);
+    if (NeedsTransmission(*packet)) return;
   }
   has_packets_to_resend_ = false;
 }
@@ -283,35 +283,45 @@ DataHeader IngressChannel::MakeHeader() const {
           .replaced_owner = identity_.replaced_owner};
 }
 
-void IngressChannel::Transmit(Packet& packet) {
+void IngressChannel::RecordTransmission(Packet& packet, size_t size) {
   packet.send_state = SendState::kInFlight;
   packet.state_time = last_send_time_ = context_.now;
-  path_.window.RecordSent(context_.now);
-  // The egress ToR has accepted no copy and never will, so a placeholder takes the sequence.
-  if (packet.largest_packet_size() > egress_mtu_) CommitPlaceholder(*context_.custody, packet);
-  turn_size_ += packet.ip_size;
+  turn_size_ += size;
   loss_timer_.RestartProbeTimer();
   is_request_deferred_ = false;
-  window_.RecordSent(packet.ip_size, context_.now, class_path_.delay.round_trip());
+  window_.RecordSent(size, context_.now, class_path_.delay.round_trip());
+}
+
+void IngressChannel::Transmit(Packet& packet) {
+  if (packet.packet_count > 1 && TryTransmitParts(packet)) return;
+  // The egress ToR has accepted no copy and never will, so a placeholder takes the sequence.
+  if (packet.largest_packet_size() > egress_mtu_) CommitPlaceholder(*context_.custody, packet);
+  path_.window.RecordSent(context_.now);
+  RecordTransmission(packet, packet.ip_size);
   // The previous copy has not left this switch yet, and stands in for a new one.
   if (packet.reference_count > 1) return;
+  if (packet.is_retransmitted) path_.run_limit.RecordLoss();
+  ++packet.reference_count;
+  SendCopy(packet, &packet, std::nullopt, packet.is_retransmitted);
+}
 
+void IngressChannel::SendCopy(const Packet& packet, Packet* copy, std::optional<RunPart> part,
+                              bool is_retransmission) {
   DataHeader header = MakeHeader();
   header.flow_hash = packet.flow_hash;
   header.sequence = packet.sequence;
   header.predecessor = packet.predecessor;
   header.is_fragment = packet.is_fragment;
-  if (packet.ip_size > 0) header.packet_count = packet.packet_count;
-  packet.SetOutputWithHeader(PrependDataHeader(destination_.rack, header, packet.ip_packet()));
-  if (packet.is_retransmitted) {
-    path_.run_limit.RecordLoss();
-    context_.counters.retransmitted.Add(packet.packet_count);
-    context_.counters.retransmitted_bytes.Add(packet.ip_size);
+  header.part = part;
+  if (copy->ip_size > 0) header.packet_count = copy->packet_count;
+  copy->SetOutputWithHeader(PrependDataHeader(destination_.rack, header, copy->ip_packet()));
+  if (is_retransmission) {
+    context_.counters.retransmitted.Add(copy->packet_count);
+    context_.counters.retransmitted_bytes.Add(copy->ip_size);
     if (is_remote())
-      context_.counters.links[packet.hop.port].tx_retransmitted_packets.Add(packet.packet_count);
+      context_.counters.links[packet.hop.port].tx_retransmitted_packets.Add(copy->packet_count);
   }
-  ++packet.reference_count;
-  router_.SendData(&packet, class_path_.delay.GetTiming(), packet.is_retransmitted);
+  router_.SendData(copy, class_path_.delay.GetTiming(), is_retransmission);
 }
 
 void IngressChannel::RequestAck() {

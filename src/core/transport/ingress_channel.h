@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <memory>
+
 #include "core/transport/backlog_timer.h"
 #include "core/transport/class_order.h"
 #include "core/transport/congestion_window.h"
@@ -172,6 +175,14 @@ class IngressChannel {
  private:
   using State = GiveUpTimer::State;
 
+  // Of a run that is sent in parts; see ingress_run_parts.cc.
+  struct DividedRun {
+    // Ever, by any process.
+    RunPartSet sent_parts = 0;
+    RunPartSet flight_parts = 0;
+    RunPartSet received_parts = 0;
+  };
+
   // A collision adds a false dependency, and nothing worse.
   static constexpr size_t kFlowBucketCount = SenderQueue::kFlowBucketCount;
 
@@ -235,7 +246,35 @@ class IngressChannel {
   void SendNewPacket();
   void AddSentPacket(Packet* packet, uint64_t sequence);
   void ResendLostPackets();
+  // For a packet of unreceived_: it is lost, or has parts that are neither in flight nor received.
+  [[nodiscard]] bool NeedsTransmission(const Packet& packet) const {
+    return packet.send_state == SendState::kLost ||
+           (divided_runs_ != nullptr && packet.send_state == SendState::kInFlight &&
+            GetPendingParts(packet) != 0);
+  }
+  [[nodiscard]] bool CanResend() const {
+    return window_.GetSendTime() <= context_.now && path_.HasCapacity(context_.now) &&
+           CanUseUplink();
+  }
   void Transmit(Packet& packet);
+  // For each copy or part of `size` bytes.
+  void RecordTransmission(Packet& packet, size_t size);
+  // Takes one reference to `copy`, which has the bytes of `packet` or of `part`.
+  void SendCopy(const Packet& packet, Packet* copy, std::optional<RunPart> part,
+                bool is_retransmission);
+
+  // These are in ingress_run_parts.cc. The first returns null for a packet that is sent whole.
+  [[nodiscard]] DividedRun* FindDividedRun(const Packet& packet) const;
+  [[nodiscard]] RunPartSet GetPendingParts(const Packet& packet) const;
+  [[nodiscard]] bool ShouldDivide(const Packet& run) const;
+  // Returns false if the run must be sent whole.
+  bool TryTransmitParts(Packet& run);
+  // Returns whether `ack` reports any new part.
+  bool MarkReceivedParts(const Ack& ack);
+  // Both are for a packet in state kInFlight, and return its bytes in the window.
+  [[nodiscard]] size_t GetFlightSize(const Packet& packet) const;
+  size_t EndFlight(const Packet& packet);
+  void EraseDividedRun(const Packet& packet);
 
   void HandleRefusal(const Ack& ack);
   TimePoint RecordEcho(const Ack& ack);
@@ -245,7 +284,7 @@ class IngressChannel {
   void MarkDiscardedPackets(const Ack& ack, TimePoint echoed_send_time, bool checks_all);
   void SetSendState(Packet& packet, SendState state);
   void DetectLosses();
-  void ShrinkWindow(const Packet& lost_packet);
+  void ShrinkWindow(const Packet& lost_packet, size_t lost_size);
 
   void HandleReportWithSentFragments(const Ack& ack, TimePoint echoed_send_time, bool has_news);
   void CloseSequenceGap(uint64_t reported_end);
@@ -295,6 +334,8 @@ class IngressChannel {
   // Of the destination.
   ClassSet& unsettled_classes_;
   ClassOrder* class_order_ = nullptr;
+  // By sequence, for packets of unreceived_. Null instead of empty.
+  std::unique_ptr<std::map<uint64_t, DividedRun>> divided_runs_;
   // The channel's packets that class_order_ keeps.
   uint32_t waiting_count_ = 0;
   HostLocation destination_;

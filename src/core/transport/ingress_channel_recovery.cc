@@ -61,7 +61,8 @@ void IngressChannel::HandleAck(const Ack& ack) {
   const ReportEnds ends = GetReportEnds(ack);
   const uint64_t timed_end = std::exchange(described_end_, ends.described);
   const uint32_t flight_count = path_.window.flight_count();
-  const bool has_received = MarkReceivedPackets(ack, timed_end);
+  bool has_received = MarkReceivedPackets(ack, timed_end);
+  if (ack.partial_run_count > 0) has_received |= MarkReceivedParts(ack);
   if (ack.arrival_count > 0) {
     const bool is_marked =
         is_remote() && (ack.has_overload_mark || context_.overload.is_overloaded());
@@ -208,9 +209,10 @@ void IngressChannel::HoldPacketsBehindLoss() {
 
 void IngressChannel::SetSendState(Packet& packet, SendState state) {
   if (packet.send_state == SendState::kInFlight) {
-    window_.RecordLeftFabric(packet.ip_size);
+    window_.RecordLeftFabric(divided_runs_ == nullptr ? packet.ip_size : EndFlight(packet));
     path_.window.RecordLeftFabric();
   }
+  if (divided_runs_ != nullptr && state == SendState::kReceived) EraseDividedRun(packet);
   packet.send_state = state;
   if (state == SendState::kLost) has_packets_to_resend_ = true;
 }
@@ -229,12 +231,13 @@ void IngressChannel::DetectLosses() {
         // All later packets were first sent later still.
         if (!packet->is_retransmitted && !has_packets_to_resend_) break;
       } else if (loss_timer_.CheckLoss(packet->state_time)) {
+        const size_t lost_size = GetFlightSize(*packet);
         SetSendState(*packet, is_described ? SendState::kLost : SendState::kUndescribed);
         has_failed_retry |= is_described && packet->is_retransmitted;
-        if (is_described && is_remote()) ShrinkWindow(*packet);
+        if (is_described && is_remote()) ShrinkWindow(*packet, lost_size);
       }
     }
-    if (packet->send_state == SendState::kLost && IsWithinGrant(*packet)) has_lost_packets = true;
+    if (NeedsTransmission(*packet) && IsWithinGrant(*packet)) has_lost_packets = true;
   }
   has_packets_to_resend_ = has_lost_packets;
   if (has_failed_retry) loss_timer_.RecordFailedRetry();
@@ -242,9 +245,9 @@ void IngressChannel::DetectLosses() {
 
 // What an outage took shows no congestion, and a backlog's window would take many round trips to
 // grow back from a fraction of a packet.
-void IngressChannel::ShrinkWindow(const Packet& lost_packet) {
+void IngressChannel::ShrinkWindow(const Packet& lost_packet, size_t lost_size) {
   if (lost_packet.state_time < silence_time_) return window_.ShrinkToFlight();
-  window_.RecordLoss(lost_packet.ip_size, loss_timer_.IsPersistentLoss(lost_packet.state_time));
+  window_.RecordLoss(lost_size, loss_timer_.IsPersistentLoss(lost_packet.state_time));
 }
 
 void IngressChannel::HandleTimers() {
@@ -375,6 +378,7 @@ void IngressChannel::GiveUpSentPackets(LossReason reason) {
     SetSendState(*packet, SendState::kLost);
     Release(packet, context_.counters.unconfirmed[reason]);
   });
+  divided_runs_.reset();
   has_packets_to_resend_ = false;
 }
 

@@ -61,6 +61,7 @@ std::vector<Packet*> IngressChannel::TakeSealedPackets(const Ack& ack) {
     ledger_.DetachAccount(accounts_[packet->source_port], *packet);
     packets.push_back(packet);
   });
+  divided_runs_.reset();
   has_packets_to_resend_ = false;
   return packets;
 }

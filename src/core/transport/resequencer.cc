@@ -28,11 +28,16 @@ void Resequencer::Hold(Packet* packet) {
   max_held_distance_ = std::max(max_held_distance_, waits_for_all ? kSequenceWindow : distance);
 }
 
+void Resequencer::HoldPartialRun(Packet* run) {
+  AddEntry(run->sequence) = {.packet = run, .state = State::kPartial};
+  ++held_count_;
+}
+
 PacketQueue Resequencer::TakeHeldBelow(uint64_t end) {
   PacketQueue taken;
   for (uint64_t sequence = released_end_; held_count_ > 0 && sequence < end; ++sequence) {
     Entry& entry = GetEntry(sequence);
-    if (entry.state != State::kHeld) continue;
+    if (entry.state != State::kHeld && entry.state != State::kPartial) continue;
     entry.state = State::kMissing;
     taken.PushBack(entry.packet);
     --held_count_;
@@ -116,12 +121,16 @@ std::map<uint64_t, bool> Resequencer::ListReleased() const {
 }
 
 uint64_t Resequencer::FillReport(Ack& ack, uint64_t exact_begin) const {
-  constexpr std::array kReportedStates = {CopyState::kMissing, CopyState::kReceived,
-                                          CopyState::kReceived, CopyState::kResolved};
+  constexpr std::array kReportedStates = {CopyState::kMissing, CopyState::kMissing,
+                                          CopyState::kReceived, CopyState::kReceived,
+                                          CopyState::kResolved};
   ack.cumulative = cumulative_;
-  ack.run_count = 0;
+  ack.run_count = ack.partial_run_count = 0;
   for (uint64_t sequence = cumulative_; sequence < end_; ++sequence) {
-    CopyState state = kReportedStates[static_cast<size_t>(GetEntry(sequence).state)];
+    const Entry& entry = GetEntry(sequence);
+    if (entry.state == State::kPartial && ack.partial_run_count < Ack::kMaxPartialRunCount)
+      ack.partial_runs[ack.partial_run_count++] = {sequence, entry.packet->received_parts};
+    CopyState state = kReportedStates[static_cast<size_t>(entry.state)];
     if (sequence < exact_begin && state == CopyState::kResolved) state = CopyState::kReceived;
     if (ack.run_count == 0 || ack.runs[ack.run_count - 1].state != state) {
       if (ack.run_count == Ack::kMaxRunCount) return sequence;

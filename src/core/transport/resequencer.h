@@ -30,10 +30,11 @@ class Resequencer {
   // Every lower sequence is resolved.
   [[nodiscard]] uint64_t cumulative() const { return cumulative_; }
   [[nodiscard]] bool empty() const { return cumulative_ == end_; }
+  // A partial run counts as held, but is never ready.
   [[nodiscard]] bool has_held_packets() const { return held_count_ > 0; }
 
   [[nodiscard]] bool IsDuplicate(uint64_t sequence) const {
-    return GetState(sequence) != State::kMissing;
+    return GetState(sequence) > State::kPartial;
   }
   // A fragment may belong to any flow, so it waits for all earlier packets.
   [[nodiscard]] bool IsReady(uint64_t sequence, uint64_t predecessor, bool is_fragment) const {
@@ -45,6 +46,20 @@ class Resequencer {
   // For both, the sequence must be below cumulative() + kSequenceWindow, and no duplicate. A held
   // packet must not be ready.
   void Hold(Packet* packet);
+  // For a run of which only Packet::received_parts have arrived.
+  void HoldPartialRun(Packet* run);
+  // Both return null if the sequence has none. After the second, it is missing.
+  [[nodiscard]] Packet* FindPartialRun(uint64_t sequence) const {
+    return held_count_ > 0 && GetState(sequence) == State::kPartial ? GetEntry(sequence).packet
+                                                                    : nullptr;
+  }
+  Packet* TakePartialRun(uint64_t sequence) {
+    Packet* run = FindPartialRun(sequence);
+    if (run == nullptr) return nullptr;
+    GetEntry(sequence).state = State::kMissing;
+    --held_count_;
+    return run;
+  }
   void MarkReleased(uint64_t sequence);
   // Ignores a sequence that is not released, because `base` has passed it or the window restarted.
   void MarkResolved(uint64_t sequence);
@@ -64,13 +79,13 @@ class Resequencer {
 
   // Maps each released sequence from cumulative() on to whether it is also resolved.
   [[nodiscard]] std::map<uint64_t, bool> ListReleased() const;
-  // Sets `cumulative` and the runs. Below `exact_begin`, a resolved sequence counts as received,
-  // which leaves the runs to later ones. Returns the first sequence for which there is no run left,
-  // or zero.
+  // Sets `cumulative`, the runs and the partial runs. Below `exact_begin`, a resolved sequence
+  // counts as received, which leaves the runs to later ones. Returns the first sequence for which
+  // there is no run left, or zero.
   uint64_t FillReport(Ack& ack, uint64_t exact_begin = 0) const;
 
  private:
-  enum class State : uint8_t { kMissing, kHeld, kReleased, kResolved };
+  enum class State : uint8_t { kMissing, kPartial, kHeld, kReleased, kResolved };
 
   // All but `state` describe a held packet, so that finding the ready ones reads no packet.
   struct Entry {

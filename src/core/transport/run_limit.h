@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "core/config/settings.h"
 #include "core/wire/run.h"
 
 namespace suvi {
@@ -13,8 +14,13 @@ namespace suvi {
 // any rate of independent losses. See journal/packet-runs.md.
 class RunLimit {
  public:
-  // Zero on a new or lossy path.
-  [[nodiscard]] size_t GetPacketCount() const { return delivered_count_ / kPacketsPerIncrement; }
+  // On a new or lossy path, what fits one datagram. An explicit max_run_packets has no limit.
+  [[nodiscard]] size_t GetPacketCount(const Settings& settings) const {
+    if (settings.max_run_packets) return kMaxRunPacketCount;
+    const size_t unsplit_count =
+        (settings.underlay_mtu.value() - kMaxRunOverhead) / settings.host_mtu;
+    return std::max({unsplit_count, delivered_count_ / kPacketsPerIncrement, size_t{1}});
+  }
 
   void RecordLoss() { delivered_count_ /= 2; }
   // A loss counts again here, because the packets that waited for it are all delivered after it.
@@ -26,6 +32,8 @@ class RunLimit {
 
  private:
   static constexpr size_t kPacketsPerIncrement = 128;
+  // The headers of a sealed datagram, and of a record with its labels.
+  static constexpr size_t kMaxRunOverhead = 256;
 
   uint16_t delivered_count_ = 0;
 };

@@ -10,6 +10,7 @@ constexpr uint8_t kConnectedFlag = 0x04;
 constexpr uint8_t kBlockedFlag = 0x08;
 constexpr uint8_t kConnectionCountFlag = 0x10;
 constexpr uint8_t kSealedFlag = 0x20;
+constexpr uint8_t kPartialRunFlag = 0x40;
 
 }  // namespace
 
@@ -24,7 +25,8 @@ size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record) {
   writer.Write<uint8_t>(
       static_cast<uint8_t>(ack.kind) | (ack.is_host_connected ? kConnectedFlag : 0) |
       (ack.is_host_blocked ? kBlockedFlag : 0) | (ack.is_sealed ? kSealedFlag : 0) |
-      (ack.connection_count != 0 ? kConnectionCountFlag : 0));
+      (ack.connection_count != 0 ? kConnectionCountFlag : 0) |
+      (ack.partial_run_count != 0 ? kPartialRunFlag : 0));
   if (ack.kind != AckKind::kReport) {
     writer.Write<uint32_t>(ack.correct_incarnation);
     return writer.size();
@@ -40,6 +42,11 @@ size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record) {
   if (ack.arrival_count != 0) {
     writer.Write<uint8_t>(ack.mean_queue_delay);
     WriteChannelTimestamp(writer, ack.echoed_timestamp);
+  }
+  if (ack.partial_run_count != 0) writer.Write<uint8_t>(ack.partial_run_count);
+  for (const PartialRun& run : std::span(ack.partial_runs).first(ack.partial_run_count)) {
+    writer.WriteVarint(run.sequence - ack.cumulative);
+    writer.WriteVarint(run.parts);
   }
   for (const AckRun& run : std::span(ack.runs).first(ack.run_count)) {
     writer.WriteVarint(run.length * 4U + static_cast<uint8_t>(run.state));
@@ -74,6 +81,12 @@ bool ParseAckRecord(RoutedRecord record, Ack& ack) {
   if (ack.arrival_count != 0) {
     ack.mean_queue_delay = reader.Read<uint8_t>();
     ack.echoed_timestamp = ReadChannelTimestamp(reader);
+  }
+  ack.partial_run_count = (status & kPartialRunFlag) != 0 ? reader.Read<uint8_t>() : 0;
+  if (ack.partial_run_count > Ack::kMaxPartialRunCount) return false;
+  for (PartialRun& run : std::span(ack.partial_runs).first(ack.partial_run_count)) {
+    run.sequence = ack.cumulative + reader.ReadVarint();
+    run.parts = reader.ReadVarint();
   }
   for (ack.run_count = 0; !reader.rest().empty() && !reader.failed(); ++ack.run_count) {
     const uint64_t run = reader.ReadVarint();

@@ -3,18 +3,20 @@
 //   host_port:1 ingress_incarnation:4 egress_incarnation:4 status:1, then
 //   refusal  correct_incarnation:4
 //   report   cumulative:v grant:v host_mtu:v max_lag:v [progress_count:4] [write_count:4]
-//            [connection_count:v] arrival_count:v [mean_queue_delay:1 echoed_timestamp:5] run:v...
+//            [connection_count:v] arrival_count:v [mean_queue_delay:1 echoed_timestamp:5]
+//            [partial_run_count:1 (sequence-cumulative:v parts:v)...] run:v...
 //
 // progress_count is present if the host is not ready, write_count if it is not connected, and the
-// two fields after arrival_count if that is not zero. A flag in `status` marks connection_count.
-// The runs describe the sequences from `cumulative` on; each is length * 4 + CopyState. Apart from
-// its delay samples, a report repeats everything that earlier ones said.
+// two fields after arrival_count if that is not zero. Flags in `status` mark connection_count and
+// partial_run_count. The runs describe the sequences from `cumulative` on; each is length * 4 +
+// CopyState. Apart from its delay samples, a report repeats everything that earlier ones said.
 #pragma once
 
 #include <array>
 
 #include "core/wire/channel_timestamp.h"
 #include "core/wire/record.h"
+#include "core/wire/run.h"
 
 namespace suvi {
 
@@ -31,8 +33,15 @@ struct AckRun {
   CopyState state;
 };
 
+// A run of packets of which only some parts have arrived. Its CopyState is kMissing.
+struct PartialRun {
+  uint64_t sequence;
+  RunPartSet parts;
+};
+
 struct Ack {
   static constexpr size_t kMaxRunCount = 256;
+  static constexpr size_t kMaxPartialRunCount = 32;
 
   [[nodiscard]] bool is_host_ready() const { return is_host_connected && !is_host_blocked; }
 
@@ -73,13 +82,17 @@ struct Ack {
   ChannelTimestamp echoed_timestamp = 0;
   // Sequences after the runs are missing, unless there are kMaxRunCount runs.
   size_t run_count = 0;
+  // The lowest ones, by ascending sequence.
+  size_t partial_run_count = 0;
   std::array<AckRun, kMaxRunCount> runs;
+  std::array<PartialRun, kMaxPartialRunCount> partial_runs;
 };
 
-constexpr size_t GetMaxAckSize(size_t run_count) {
-  return kRoutedHeaderSize + 10 + 9 + 4 * 5 + 2 + 6 + 14 + 3 * run_count;
+constexpr size_t GetMaxAckSize(size_t run_count, size_t partial_run_count) {
+  return kRoutedHeaderSize + 10 + 9 + 4 * 5 + 2 + 6 + 14 + 3 * run_count +
+         (partial_run_count > 0 ? 1 + 12 * partial_run_count : 0);
 }
-inline constexpr size_t kMaxAckSize = GetMaxAckSize(Ack::kMaxRunCount);
+inline constexpr size_t kMaxAckSize = GetMaxAckSize(Ack::kMaxRunCount, Ack::kMaxPartialRunCount);
 
 // Returns the record's size.
 size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record);

@@ -10,20 +10,35 @@ namespace {
 constexpr uint8_t kFragmentFlag = 0x04;
 constexpr uint8_t kTakeoverFlag = 0x08;
 constexpr size_t kFixedHeaderSize = kRoutedHeaderSize + 15 + kChannelTimestampSize;
+constexpr size_t kPartFieldsSize = 4;
 
 size_t GetVarintSize(uint64_t value) { return (std::bit_width(value | 1) + 6) / 7; }
+
+// Reads the fields of a part, if the record of a run has one. Returns whether the rest is valid.
+bool ParseRun(ByteReader& reader, DataHeader& header) {
+  if (header.packet_count != 1) return IsValidRun(reader.rest(), header.packet_count);
+  RunPart& part = header.part.emplace();
+  part.index = reader.Read<uint8_t>();
+  part.run_packet_count = reader.Read<uint8_t>();
+  part.run_size = reader.Read<uint16_t>();
+  return !reader.failed() && part.index < part.run_packet_count && part.run_packet_count >= 2 &&
+         part.run_packet_count <= kMaxRunPacketCount && part.run_size <= kMaxRunSize &&
+         part.run_size >= part.run_packet_count * kMinIpv4HeaderSize &&
+         reader.rest().size() == part.size();
+}
 
 }  // namespace
 
 size_t PrependDataHeader(RackId destination, const DataHeader& header, uint8_t* ip_packet) {
   const bool is_takeover = header.replaced_owner != 0;
-  const bool is_run = header.packet_count > 1;
+  const bool is_run = header.packet_count > 1 || header.part;
   const uint64_t base_distance = header.sequence - header.base;
   const uint64_t predecessor_distance =
       header.predecessor < header.base ? 0 : header.sequence - header.predecessor;
   const size_t size = kFixedHeaderSize + GetVarintSize(header.sequence) +
                       GetVarintSize(base_distance) + GetVarintSize(predecessor_distance) +
-                      (is_takeover ? sizeof(Incarnation) : 0) + (is_run ? 1 : 0);
+                      (is_takeover ? sizeof(Incarnation) : 0) + (is_run ? 1 : 0) +
+                      (header.part ? kPartFieldsSize : 0);
   ByteWriter writer(ip_packet - size);
   WriteRoutedHeader(
       writer,
@@ -42,6 +57,11 @@ size_t PrependDataHeader(RackId destination, const DataHeader& header, uint8_t* 
   writer.WriteVarint(base_distance);
   writer.WriteVarint(predecessor_distance);
   if (is_takeover) writer.Write<uint32_t>(header.replaced_owner);
+  if (header.part) {
+    writer.Write<uint8_t>(header.part->index);
+    writer.Write<uint8_t>(header.part->run_packet_count);
+    writer.Write<uint16_t>(header.part->run_size);
+  }
   return size;
 }
 
@@ -70,7 +90,7 @@ std::optional<DataRecord> ParseDataRecord(RoutedRecord record) {
   if ((record.flags() & kTakeoverFlag) != 0) header.replaced_owner = reader.Read<uint32_t>();
   if (reader.failed() || base_distance >= std::min(header.sequence, kSequenceWindow) ||
       predecessor_distance > base_distance || header.ingress_incarnation == 0 ||
-      (record.is_run() && !IsValidRun(reader.rest(), header.packet_count))) {
+      (record.is_run() && !ParseRun(reader, header))) {
     data.reset();
     return data;
   }

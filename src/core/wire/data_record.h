@@ -2,8 +2,9 @@
 //
 //   flow_hash:4 flowlet_id:1 queue_delay:1 host_port:1 [packet_count:1] ingress_incarnation:4
 //   egress_incarnation:4 timestamp:5 sequence:v sequence-base:v sequence-predecessor:v
-//   [replaced_owner:4] ip_packet...
+//   [replaced_owner:4] [part_index:1 run_packet_count:1 run_size:2] ip_packet...
 //
+// A record with kRunFlag and a `packet_count` of 1 has a part of a run instead of an IP packet.
 // A request for an acknowledgment has the same body, without an IP packet. A data record without
 // one is a placeholder: it takes the sequence of a packet that the egress ToR cannot accept.
 #pragma once
@@ -16,7 +17,7 @@ namespace suvi {
 
 inline constexpr size_t kMaxDataHeaderSize = kRoutedHeaderSize + 20 + 9 + 2 * 3 + 4;
 
-// Before its labels.
+// Before its labels. A part has a longer header, and at most half of the bytes.
 inline constexpr size_t kMaxRunRecordSize = kMaxDataHeaderSize + 1 + kMaxRunSize;
 
 // A flag of data records: the ingress ToR has sent an earlier copy.
@@ -61,6 +62,7 @@ struct DataHeader {
   bool has_overload_mark = false;
   // Above 1 for a run.
   uint8_t packet_count = 1;
+  std::optional<RunPart> part;
 };
 
 struct DataRecord {

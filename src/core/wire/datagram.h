@@ -23,7 +23,7 @@
 
 namespace suvi {
 
-inline constexpr uint8_t kWireVersion = 5;
+inline constexpr uint8_t kWireVersion = 6;
 // The part of a header that precedes the authenticator.
 inline constexpr size_t kFixedHeaderSize = 10;
 // The whole header within one machine, where the authenticator is a token; and a sealed one.

@@ -10,6 +10,9 @@
 //
 // The IP header's size ends with the payloads. The field of the TCP checksum has the size of each
 // payload but the last. The zeros stand for the other packets' headers.
+//
+// A run can also cross the fabric in *parts*: as many records as it has packets, with equal shares
+// of its bytes. They have the run's sequence, and the egress ToR joins them.
 #pragma once
 
 #include <optional>
@@ -22,6 +25,23 @@ namespace suvi {
 // one in a single write, so no run is ever delivered in part.
 inline constexpr size_t kMaxRunSize = 21 * size_t{1500};
 inline constexpr size_t kMaxRunPacketCount = 63;
+
+// Has the bit of each part's index.
+using RunPartSet = uint64_t;
+inline RunPartSet GetAllRunParts(size_t packet_count) {
+  return (RunPartSet{1} << packet_count) - 1;
+}
+
+struct RunPart {
+  [[nodiscard]] size_t offset() const { return size_t{run_size} * index / run_packet_count; }
+  [[nodiscard]] size_t size() const {
+    return size_t{run_size} * (index + 1) / run_packet_count - offset();
+  }
+
+  uint8_t index = 0;
+  uint8_t run_packet_count = 0;
+  uint16_t run_size = 0;
+};
 
 // For an IP packet, a run or an empty placeholder.
 inline bool IsPacketRun(Bytes bytes, size_t packet_count) {

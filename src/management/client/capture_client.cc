@@ -21,6 +21,11 @@ void ForEachIpPacket(Bytes record, Visitor visit) {
   if (!routed || !routed->is_data()) return;
   const std::optional<DataRecord> data = ParseDataRecord(*routed);
   if (!data || data->ip_packet.empty()) return;
+  // A part of a packet run is a packet, and that of a TCP run is none.
+  if (data->header.part) {
+    const std::optional<IpPacket> packet = IpPacket::Parse(data->ip_packet);
+    if (!packet || packet->bytes().size() != data->ip_packet.size()) return;
+  }
   std::vector<uint8_t> frame(kEthernetHeaderSize + data->ip_packet.size());
   StoreInteger<uint16_t>(&frame[kEthernetHeaderSize - sizeof kIpv4EtherType],
                          GetEtherType(data->ip_packet.data()));

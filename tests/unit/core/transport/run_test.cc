@@ -21,12 +21,15 @@ std::vector<uint8_t> BuildRun(size_t packet_count, size_t segment_size, size_t l
   return run;
 }
 
-Record SendRun(IngressTor& tor, size_t packet_count, size_t segment_size = 1460) {
-  const std::vector<uint8_t> run = BuildRun(packet_count, segment_size, segment_size);
+void AcceptRun(IngressTor& tor, Bytes run, size_t packet_count) {
   EXPECT_TRUE(tor.context.custody->ReserveRunSlot());
   tor.counters->accepted.Add(packet_count);
   tor.ingress.AcceptPacket(0, IpPacket::Parse(run).value(), /*flow_hash=*/1, {1, 0}, kDefaultClass,
                            packet_count);
+}
+
+Record SendRun(IngressTor& tor, size_t packet_count, size_t segment_size = 1460) {
+  AcceptRun(tor, BuildRun(packet_count, segment_size, segment_size), packet_count);
   return tor.Poll();
 }
 
@@ -59,11 +62,120 @@ TEST(TcpRunTest, IsOneRecordAndCountsAsItsPackets) {
   EXPECT_EQ(ingress.ingress.ledger().CountIngressPackets(0), 0);
 }
 
+// Connects two ToRs, in steps of a tenth of a period.
+class RunPartsTest : public testing::Test {
+ protected:
+  RunPartsTest() { ingress_.router.log = &records_; }
+
+  // `is_delivered` gets each record, and the bytes that precede it in its step.
+  void RunPeriods(int count, const std::function<bool(const Record&, size_t)>& is_delivered) {
+    for (int step = 0; step < 10 * count; ++step) {
+      ingress_.context.now += ingress_.limits.probe_period / 10;
+      ingress_.Poll();
+      size_t burst_size = 0;
+      for (const Record& record : std::exchange(records_, {})) {
+        if (!is_delivered(record, std::exchange(burst_size, burst_size + record.size()))) continue;
+        egress_.egress.HandleRecord(ParseRecord(record));
+        egress_.egress.ReleasePackets();
+      }
+      while (Packet* packet = egress_.egress.PopPacket(0)) {
+        payloads_.emplace_back(packet->ip_packet() + kHeaderSize,
+                               packet->ip_packet() + GetIpSize(packet->ip_packet()));
+        egress_.WritePacket(0, packet);
+      }
+      egress_.context.now = ingress_.context.now + egress_.context.limits.ack_delay;
+      egress_.egress.SendAcks();
+      const Record report = std::exchange(egress_.router.last_record, {});
+      if (!report.empty()) ingress_.Receive(report);
+    }
+  }
+
+  void SendRuns(size_t count) {
+    while (count-- > 0) {
+      std::vector<uint8_t> run = BuildRun(21, 1460, 1459);
+      const auto payload = std::span(run).first(GetIpSize(run.data())).subspan(kHeaderSize);
+      for (uint8_t& byte : payload) byte = ingress_.context.random();
+      expected_payloads_.emplace_back(payload.begin(), payload.end());
+      AcceptRun(ingress_, run, 21);
+    }
+  }
+
+  EgressTor egress_{2};
+  IngressTor ingress_{1, egress_};
+  std::deque<Record> records_;
+  std::vector<Record> payloads_;
+  std::vector<Record> expected_payloads_;
+};
+
+TEST_F(RunPartsTest, RunsPassQueueThatIsSmallerThanOne) {
+  for (const size_t queue_size : {24'000, 1'600}) {
+    SendRuns(10);
+    RunPeriods(400, [&](const Record& record, size_t burst_size) {
+      return burst_size + record.size() <= queue_size;
+    });
+    EXPECT_EQ(payloads_, expected_payloads_) << queue_size;
+    EXPECT_EQ(ingress_.counters->GetInCustody(), 0);
+    EXPECT_EQ(egress_.egress.GetPacketCount(0), 0);
+  }
+}
+
+TEST_F(RunPartsTest, OnlyLostPartsAreSentAgain) {
+  SendRuns(1);
+  size_t part_count = 0;
+  RunPeriods(100, [&](const Record& record, size_t /*burst_size*/) {
+    const DataHeader header = ParseDataRecord(ParseRecord(record)).value().header;
+    return header.is_ack_request || (header.part && ++part_count % 5 != 0);
+  });
+  EXPECT_EQ(payloads_, expected_payloads_);
+  // 21 of the first 26 pass.
+  EXPECT_EQ(part_count, 26);
+}
+
+TEST_F(RunPartsTest, RunIsCompletedAfterEgressDiscardsItsParts) {
+  SendRuns(1);
+  RunPeriods(50, [](const Record& record, size_t /*burst_size*/) {
+    const DataHeader header = ParseDataRecord(ParseRecord(record)).value().header;
+    return header.is_ack_request || (header.part && header.part->index != 7);
+  });
+  EXPECT_EQ(egress_.egress.GetPacketCount(0), 21);
+  egress_.context.now += 2 * egress_.context.limits.give_up_timeout;
+  egress_.egress.EndPeriod();
+  EXPECT_EQ(egress_.egress.GetPacketCount(0), 0);
+  RunPeriods(100, [](const Record& /*record*/, size_t /*burst_size*/) { return true; });
+  EXPECT_EQ(payloads_, expected_payloads_);
+}
+
+TEST_F(RunPartsTest, LateWholeCopyReplacesPartsAndIsDeliveredOnce) {
+  SendRuns(1);
+  ingress_.Poll();
+  const Record whole_copy = std::exchange(records_, {}).at(0);
+  ASSERT_EQ(ParseRecord(whole_copy).packet_count(), 21);
+  std::deque<Record> late_records = {whole_copy};
+  RunPeriods(20, [&](const Record& record, size_t /*burst_size*/) {
+    const DataHeader header = ParseDataRecord(ParseRecord(record)).value().header;
+    late_records.push_back(record);
+    return !header.part || header.part->index != 20;
+  });
+  EXPECT_TRUE(payloads_.empty());
+  records_ = late_records;
+  RunPeriods(20, [](const Record& /*record*/, size_t /*burst_size*/) { return true; });
+  EXPECT_EQ(payloads_, expected_payloads_);
+  EXPECT_EQ(egress_.egress.GetPacketCount(0), 0);
+  EXPECT_EQ(ingress_.counters->confirmed.Get(), 21);
+}
+
 TEST(TcpRunTest, IsSentAgainOrGivenUpAsAWhole) {
   EgressTor egress(2);
   IngressTor ingress(1, egress);
   SendRun(ingress, 7);
-  ingress.RunFor(100 * ingress.limits.probe_period, egress);
+  // One record at a time, since RunFor sees only the last.
+  std::deque<Record> records;
+  ingress.router.log = &records;
+  ingress.router.max_log_size = 1;
+  ingress.RunFor(100 * ingress.limits.probe_period, [&](const Record& record) {
+    records.clear();
+    return egress.Receive(record);
+  });
   EXPECT_EQ(ingress.counters->retransmitted.Get(), 7);
   EXPECT_EQ(ingress.counters->confirmed.Get(), 7);
   SendRun(ingress, 5);

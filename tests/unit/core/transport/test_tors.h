@@ -95,13 +95,16 @@ struct EgressTor : TestContext {
   // Returns false if there is none.
   bool WritePacket(HostPortIndex port = 0) {
     Packet* packet = egress.PopPacket(port);
-    if (packet == nullptr) return false;
+    if (packet != nullptr) WritePacket(port, packet);
+    return packet != nullptr;
+  }
+  // For the result of Egress::PopPacket.
+  void WritePacket(HostPortIndex port, Packet* packet) {
     packet->SetOutputWithHeader(kLengthPrefixSize);
     const std::array frames = {egress.DescribeFrame(port, *packet)};
     egress.log().BeginWrite(port, frames);
     egress.log().FinishWrite(port, frames);
     egress.HandleWritten(port, packet);
-    return true;
   }
 
   bool is_host_blocked = false;
