@@ -188,6 +188,10 @@ void Custody::PrefetchCommitState() const {
 }
 
 void Custody::ReleaseUnusedMemory() {
+  // A port can hold runs that it has read under ReserveRunSlot, and no space may be left to regrow.
+  if (slots_.HasFreeSlot(kRunSizeClass)) {
+    slots_.Reserve(kRunSizeClass, slots_.GetNextSlot(kRunSizeClass).index + 1);
+  }
   slots_.Reserve(full_size_class_, slots_.GetNextSlot(full_size_class_).index + 1);
   slots_.ReleaseUnusedMemory();
 }

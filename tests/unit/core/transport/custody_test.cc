@@ -316,6 +316,18 @@ TEST_F(CustodyTest, EmptyChunksBelowAPacketAreReturnedAndReused) {
   EXPECT_EQ(tor_->custody.recovered_contents().packet_slots.size(), 3);
 }
 
+TEST_F(CustodyTest, RunSlotStaysAvailableWhileTheMemoryCannotGrow) {
+  Start();
+  Custody& custody = tor_->custody;
+  ASSERT_TRUE(custody.ReserveRunSlot());
+  memory_.chunk_limit = 0;
+  for (int interval = 0; interval < 5; ++interval) {
+    custody.slots().EndUsageInterval();
+    custody.ReleaseUnusedMemory();
+  }
+  EXPECT_TRUE(custody.ReserveRunSlot());
+}
+
 TEST_F(CustodyTest, InterruptedWriteIsCountedOnceThoughTheMemoryIsLost) {
   Start();
   const std::array frames = {ReceiveCopy(1).at(0), ReceiveCopy(2).at(0), ReceiveCopy(3).at(0)};
