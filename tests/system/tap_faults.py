@@ -6,10 +6,11 @@ import os
 import select
 import signal
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from harness import Fabric, wait_until
+from namespace_hosts import create_namespace, run_ip
 
 # The handles of the qdiscs for protocols other than TCP and ICMP; see tap_queue_layout.h.
 HASHED_QUEUE_PARENTS = [f"5500:{index + 1:x}" for index in range(6, 24)]
@@ -43,6 +44,25 @@ def kill_tor(fabric: Fabric, name: str, kills_holders: bool, prefix: Sequence[st
     fabric.run("fault", "kill", name, prefix=prefix)
     if kills_holders:
         kill_holders(fabric)
+
+
+@contextlib.contextmanager
+def add_routed_container(namespace: str, network: str = "10.0.0") -> Iterator[str]:
+    """Yields a namespace with address 2 of the /24 `network`, whose router is `namespace`."""
+    with create_namespace() as container:
+        run_ip(namespace, f"link add inner up address 02:00:00:00:01:01 type veth "
+               f"peer name eth0 netns {container}", f"address add {network}.1/24 dev inner")
+        run_ip(container, "link set dev eth0 up", f"address add {network}.2/24 dev eth0",
+               f"neighbor add {network}.1 lladdr 02:00:00:00:01:01 dev eth0",
+               f"route add default via {network}.1")
+        subprocess.run(["ip", "netns", "exec", namespace, "sh", "-c",
+                        "echo 1 >/proc/sys/net/ipv4/ip_forward"], check=True)
+        yield container
+
+
+def assert_no_loss_is_counted(fabric: Fabric) -> None:
+    totals = fabric.get_totals()
+    assert not any((totals["refused"] | totals["dropped"]).values()) and totals["in_doubt"] == 0
 
 
 def assert_counted_frames(fabric: Fabric, frame_count: int) -> None:

@@ -18,7 +18,8 @@ from namespace_hosts import (REQUIRES_ROOT, add_namespaces, create_namespace, ge
                              run_ip)
 from namespace_sockets import (call_in_namespace, open_socket, open_udp_socket, receive_numbers,
                                send_numbers)
-from tap_faults import kill_tor, list_used_queues, read_link_speed, read_qdiscs
+from tap_faults import (assert_no_loss_is_counted, kill_tor, list_used_queues, read_link_speed,
+                        read_qdiscs)
 
 pytestmark = REQUIRES_ROOT
 
@@ -40,11 +41,6 @@ def open_blocking_socket(namespace: str) -> socket.socket:
     sender = call_in_namespace(namespace, lambda: socket.socket(type=socket.SOCK_DGRAM))
     sender.settimeout(60)
     return sender
-
-
-def assert_no_loss_is_counted(fabric: Fabric) -> None:
-    totals = fabric.get_totals()
-    assert not any((totals["refused"] | totals["dropped"]).values()) and totals["in_doubt"] == 0
 
 
 def test_incast_of_blocking_senders_loses_nothing(make_fabric) -> None:

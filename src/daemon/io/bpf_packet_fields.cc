@@ -94,18 +94,16 @@ Program SkipUnlessRemaining(int size, std::initializer_list<Program> body) {
 }
 
 Program StoreIpv4Fields(const HostAddresses& host) {
-  Program program =
-      Join({StoreFrameBytes(kTypeOfService, BPF_B, kIp + offsetof(iphdr, tos)),
-            StoreFrameBytes(kProtocol, BPF_B, kIp + offsetof(iphdr, protocol)),
-            StoreFrameBytes(kDatagramId, BPF_H, kIp + offsetof(iphdr, id)),
-            StoreFrameBytes(kDestination, BPF_W, kIp + offsetof(iphdr, daddr)),
-            StoreFrameBytes(kSource, BPF_W, kIp + offsetof(iphdr, saddr)),
-            Compute32(BPF_XOR, BPF_REG_0, host.ipv4), StoreVariable(kSourceDifference, BPF_REG_0),
-            LoadFrameBytes(BPF_H, kIp + offsetof(iphdr, frag_off)),
-            Compute(BPF_AND, BPF_REG_0, IP_MF | IP_OFFMASK),
-            StoreVariable(kFragmentField, BPF_REG_0), LoadFrameBytes(BPF_B, kIp),
-            Combine(BPF_MOV, kOffset, BPF_REG_0), Compute(BPF_AND, kOffset, 15),
-            Compute(BPF_LSH, kOffset, 2), Compute(BPF_ADD, kOffset, kIp)});
+  Program program = Join({StoreFrameBytes(kTypeOfService, BPF_B, kIp + offsetof(iphdr, tos)),
+                          StoreFrameBytes(kProtocol, BPF_B, kIp + offsetof(iphdr, protocol)),
+                          StoreFrameBytes(kDatagramId, BPF_H, kIp + offsetof(iphdr, id)),
+                          StoreFrameBytes(kDestination, BPF_W, kIp + offsetof(iphdr, daddr)),
+                          StoreFrameBytes(kSource, BPF_W, kIp + offsetof(iphdr, saddr)),
+                          LoadFrameBytes(BPF_H, kIp + offsetof(iphdr, frag_off)),
+                          Compute(BPF_AND, BPF_REG_0, IP_MF | IP_OFFMASK),
+                          StoreVariable(kFragmentField, BPF_REG_0), LoadFrameBytes(BPF_B, kIp),
+                          Combine(BPF_MOV, kOffset, BPF_REG_0), Compute(BPF_AND, kOffset, 15),
+                          Compute(BPF_LSH, kOffset, 2), Compute(BPF_ADD, kOffset, kIp)});
   if (!host.has_ipv6()) return program;
   program = Join({program, StoreConstant(kIpv4Miss, 0)});
   for (int word = 0; word < kAddressWordCount; ++word) {
@@ -161,18 +159,7 @@ Program SkipExtensionHeaders() {
   return program;
 }
 
-Program CompareIpv6Source(const HostAddresses& host) {
-  const IpAddress address = IpAddress::FromHalves(host.port_prefix, AddressPlan::kHostInterfaceId);
-  Program program = Compute(BPF_MOV, BPF_REG_0, 0);
-  for (int word = 0; word < kAddressWordCount; ++word) {
-    program = Join({program, LoadVariable(BPF_REG_1, kSourceWords + word),
-                    Compute32(BPF_XOR, BPF_REG_1, GetAddressWord(address, word)),
-                    Combine(BPF_OR, BPF_REG_0, BPF_REG_1)});
-  }
-  return Join({program, StoreVariable(kSourceDifference, BPF_REG_0)});
-}
-
-Program StoreIpv6Fields(const HostAddresses& host) {
+Program StoreIpv6Fields() {
   // Sets kOffset to zero for neighbor discovery.
   const Program check_type =
       SkipIfShorter(kIpv6End + 1, {LoadFrameBytes(BPF_B, kIpv6End),
@@ -185,7 +172,7 @@ Program StoreIpv6Fields(const HostAddresses& host) {
                StoreVariable(kTypeOfService, BPF_REG_0),
                StoreIpv6Address(kSourceWords, kSource, kIpv6SourceOffset),
                StoreIpv6Address(kDestinationWords, kDestination, kIpv6DestinationOffset),
-               CompareIpv6Source(host), Compute(BPF_MOV, kOffset, kIpv6End),
+               Compute(BPF_MOV, kOffset, kIpv6End),
                StoreFrameBytes(kProtocol, BPF_B, kNextHeaderOffset),
                SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_ICMPV6, {check_type}),
                SkipIf(kOffset, BPF_JEQ, 0, {SkipExtensionHeaders()})});
@@ -227,12 +214,12 @@ Program SkipUnlessIpPacket(const HostAddresses& host, std::initializer_list<Prog
     return SkipIfShorter(frame_size, {LoadFrameBytes(BPF_H, kEtherTypeOffset),
                                       SkipIf(BPF_REG_0, BPF_JNE, ether_type, {program})});
   };
-  return Join(
-      {Compute(BPF_MOV, kOffset, 0), store_fields(kIpv4EtherType, kIpv4End, StoreIpv4Fields(host)),
-       host.has_ipv6() ? SkipIf(kOffset, BPF_JNE, 0,
-                                {store_fields(kIpv6EtherType, kIpv6End, StoreIpv6Fields(host))})
-                       : Program(),
-       SkipIf(kOffset, BPF_JEQ, 0, {StorePorts(), Join(body)})});
+  return Join({Compute(BPF_MOV, kOffset, 0),
+               store_fields(kIpv4EtherType, kIpv4End, StoreIpv4Fields(host)),
+               host.has_ipv6() ? SkipIf(kOffset, BPF_JNE, 0,
+                                        {store_fields(kIpv6EtherType, kIpv6End, StoreIpv6Fields())})
+                               : Program(),
+               SkipIf(kOffset, BPF_JEQ, 0, {StorePorts(), Join(body)})});
 }
 
 }  // namespace bpf

@@ -44,8 +44,6 @@ enum PacketVariable : int {
   kDatagramId,
   // As in PacketFields.
   kPorts,
-  // Zero if the source is the host's default address.
-  kSourceDifference,
   kPacketVariableCount
 };
 

@@ -108,10 +108,10 @@ Program SkipIfRegisters(uint8_t first, uint8_t comparison, uint8_t second,
   return Skip(Encode(BPF_JMP | BPF_X | comparison, first, second, 0, 0), Join(body));
 }
 
+Program Exit() { return {Encode(BPF_JMP | BPF_EXIT, 0, 0, 0, 0)}; }
+
 FileDescriptor LoadProgram(bpf_prog_type type, std::initializer_list<Program> parts) {
-  const Program program = Join({Combine(BPF_MOV, BPF_REG_6, BPF_REG_1),
-                                Join(parts),
-                                {Encode(BPF_JMP | BPF_EXIT, 0, 0, 0, 0)}});
+  const Program program = Join({Combine(BPF_MOV, BPF_REG_6, BPF_REG_1), Join(parts), Exit()});
   return FileDescriptor(
       CheckSystemCall(bpf_prog_load(type, "suvi", "", program.data(), program.size(), nullptr),
                       "load an eBPF program"));

@@ -51,6 +51,9 @@ Program SkipIf64(uint8_t source, uint8_t comparison, int32_t value,
 Program SkipIfRegisters(uint8_t first, uint8_t comparison, uint8_t second,
                         std::initializer_list<Program> body);
 
+// Ends the program with the result in register 0, as its end does.
+Program Exit();
+
 // The program returns register 0. Throws std::system_error.
 FileDescriptor LoadProgram(bpf_prog_type type, std::initializer_list<Program> parts);
 

@@ -6,9 +6,10 @@ namespace suvi {
 namespace {
 
 // With one more fragment of each queue, that stays below 64, and with up to 16 queues also after a
-// restart. With a lower count, the awaited queues could overtake a datagram in turns, without end.
-constexpr size_t kMaxOvertakingCount = kTapQueueCount;
-static_assert(kMaxOvertakingCount + kTapQueueCount <= 64);
+// restart. With a count below that of the queues with fragments, the awaited queues could overtake
+// a datagram in turns, without end.
+constexpr size_t kMaxOvertakingCount = 24;
+static_assert(2 * kTapQueueCount <= 64);
 constexpr size_t kMaxDatagramCount = 128;
 
 }  // namespace
@@ -72,8 +73,9 @@ void OpenDatagrams::Expire(size_t queue_index, TimePoint now) {
 
 void OpenDatagrams::UpdateAwaitedQueues() {
   awaited_queues_.reset();
+  const size_t max_count = std::max(kMaxOvertakingCount, fragment_queues_.count());
   for (const Datagram& datagram : datagrams_) {
-    if (datagram.overtaking_count >= kMaxOvertakingCount && datagram.read_time != kNever) {
+    if (datagram.overtaking_count >= max_count && datagram.read_time != kNever) {
       awaited_queues_.set(datagram.queue_index);
     }
   }

@@ -15,8 +15,8 @@ namespace {
 
 static_assert(sizeof(ProcessCommits::read_buffer) >= kLengthPrefixSize + kMaxFrameSize);
 
-// Holds a stream port's largest frame, or the frames of two TCP segments of a TAP port, so a port
-// works in a full file system.
+// Holds a stream port's largest frame, or a TAP port's kept read and the frames of one more TCP
+// segment, so a port works in a full file system.
 constexpr size_t kMinFileSize = 160 << 10;
 constexpr size_t kMaxGrowthSize = 64 << 10;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
@@ -119,7 +119,7 @@ bool InputFile::Grow(size_t size) try {
   return true;
 } catch (const std::system_error& error) {
   if (!std::exchange(has_warned_, true)) {
-    PrintWarning(path_.string() + " cannot grow, so its port refuses the excess: " + error.what());
+    PrintWarning(path_.string() + " cannot grow, so its port holds no more: " + error.what());
   }
   return false;
 }

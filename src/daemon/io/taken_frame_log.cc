@@ -51,13 +51,14 @@ void TakenFrameLog::AddRead(size_t queue_index, Bytes frame, size_t frame_count)
 
 // Two classes share a queue only if they have taken it at the same instant.
 SteeringChoice* TakenFrameLog::FindGroup(size_t queue_index, Bytes frame) const {
-  const std::optional<size_t> index =
-      queue_index >= kFirstHashedQueue ? GetGroupIndex(frame) : std::nullopt;
+  if (queue_index == kUnpausedQueue || queue_index == kIcmpQueue) return nullptr;
+  const size_t first_queue = IsTcpQueue(queue_index) ? kTcpQueue : kFirstHashedQueue;
+  const std::optional<size_t> index = GetGroupIndex(frame);
   if (!index) return nullptr;
   SteeringChoice* found_group = nullptr;
   for (SteeringChoice& group : value_->groups[*index]) {
     const uint32_t state = LoadCount(group.state);
-    if (kFirstHashedQueue + (state & SteeringChoice::kChoiceMask) != queue_index ||
+    if (first_queue + (state & SteeringChoice::kChoiceMask) != queue_index ||
         (state & ~SteeringChoice::kChoiceMask) == group.left_state) {
       continue;
     }

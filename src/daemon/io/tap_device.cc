@@ -140,9 +140,11 @@ void ConfigureNewDevice(const std::string& device_name, uint32_t mtu, const TapQ
   ifreq request = MakeDeviceRequest(device_name);
   request.ifr_mtu = static_cast<int>(mtu);
   CheckSystemCall(ioctl(control.get(), SIOCSIFMTU, &request), "SIOCSIFMTU");
-  request.ifr_qlen = qdiscs.GetRingLength();
-  CheckSystemCall(ioctl(control.get(), SIOCSIFTXQLEN, &request), "SIOCSIFTXQLEN");
   RouteSocket socket;
+  // Unlike SIOCSIFTXQLEN, this also serves the owner of a user namespace.
+  socket.SendRequest(RTM_SETLINK, NLM_F_ACK,
+                     NetlinkRequest(ifinfomsg{.ifi_index = qdiscs.device_index})
+                         .AddAttribute(IFLA_TXQLEN, qdiscs.GetRingLength()));
   qdiscs.InstallIfMissing(socket);
   CheckSystemCall(ioctl(control.get(), SIOCGIFFLAGS, &request), "SIOCGIFFLAGS");
   request.ifr_flags |= IFF_UP;
@@ -312,33 +314,32 @@ std::optional<std::string> FindDeviceName(const TapRecord& record) {
 void ReplaceSteeringProgram(const TapDevice& device, const HostAddresses& host,
                             const ClassPlan& classes) {
   const TakenFrameLog log(device.counter);
+  const SteeringProgram program = LoadSteeringProgram(device.counter, host, classes);
   *log.steering_hash() = 0;
-  SetProgram(device.queues[0], TUNSETSTEERINGEBPF,
-             LoadSteeringProgram(device.counter, host, classes));
-  *log.steering_hash() = HashSteeringProgram(host, classes);
+  SetProgram(device.queues[0], TUNSETSTEERINGEBPF, program.descriptor);
+  *log.steering_hash() = program.hash;
 }
 
 TapDevice CreateTapDevice(const std::filesystem::path& run_directory, HostIndex host,
                           TapRecord& record, const TapSettings& settings) {
   const std::string& name = record.device_name;
   TapDevice device;
-  FileDescriptor steering_program;
+  SteeringProgram steering_program;
   try {
     device.counter = CreateFrameCounter();
-    steering_program = LoadSteeringProgram(device.counter, settings.host, settings.classes);
-    *TakenFrameLog(device.counter).steering_hash() =
-        HashSteeringProgram(settings.host, settings.classes);
+    steering_program = LoadFirstSteeringProgram(device.counter, settings.host, settings.classes);
+    *TakenFrameLog(device.counter).steering_hash() = steering_program.hash;
   } catch (const std::system_error& error) {
     PrintWarning(fmt::format(
         "all flows of host {} share one queue, and tap_kernel_drop may omit its frames: {}", host,
         error.what()));
     device.counter = {};
   }
-  const bool is_multi_queue = steering_program.is_open();
+  const bool is_multi_queue = steering_program.descriptor.is_open();
   const FileDescriptor& queue = device.queues.emplace_back(
       AttachQueue(name, kBackpressureFlag | (is_multi_queue ? IFF_MULTI_QUEUE : 0)));
   const int index = device.location.index = FindIndex(name);
-  if (is_multi_queue) SetProgram(queue, TUNSETSTEERINGEBPF, steering_program);
+  if (is_multi_queue) SetProgram(queue, TUNSETSTEERINGEBPF, steering_program.descriptor);
   record.is_owned = true;
   record.sent_counter_id = GetFrameCounterId(device.counter);
   record.has_hook_programs =

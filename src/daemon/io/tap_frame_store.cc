@@ -3,11 +3,10 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
-#include "base/prefetch.h"
 #include "core/custody/custody_checksum.h"
-#include "daemon/io/host_port_io.h"
 
 namespace suvi {
 
@@ -16,7 +15,7 @@ TapFrameStore::TapFrameStore(const PortStorage& storage, size_t max_frame_size,
     : storage_(storage),
       max_frame_size_(max_frame_size),
       slot_size_((sizeof(Slot) + max_frame_size + kCacheLineSize - 1) & -kCacheLineSize),
-      file_(storage.input_path, (max_frame_count + 1) * slot_size_) {
+      file_(storage.input_path, sizeof(KeptRead) + (max_frame_count + 1) * slot_size_) {
   // A kill ends a page fault in the middle of a read, whose frame is then incomplete.
   const auto address = reinterpret_cast<uintptr_t>(storage.commits.read_buffer.data());
   const size_t page_offset = address % getpagesize();
@@ -25,7 +24,7 @@ TapFrameStore::TapFrameStore(const PortStorage& storage, size_t max_frame_size,
 }
 
 TapFrameStore::Slot& TapFrameStore::GetSlot(size_t index) const {
-  return *reinterpret_cast<Slot*>(&file_.bytes()[index * slot_size_]);
+  return *reinterpret_cast<Slot*>(&file_.bytes()[sizeof(KeptRead) + index * slot_size_]);
 }
 
 uint64_t TapFrameStore::HashSlot(const Slot& slot) const {
@@ -33,12 +32,17 @@ uint64_t TapFrameStore::HashSlot(const Slot& slot) const {
                                            GetStoredSize(slot.frame_size, slot.packet_count));
 }
 
+uint64_t TapFrameStore::HashKeptRead(size_t read_size) const {
+  return HashStoredBytes(&kept_read().read_number,
+                         sizeof kept_read().read_number + std::min(read_size, kMaxFrameSize));
+}
+
 std::vector<TapFrameStore::Slot*> TapFrameStore::Recover() {
   storage_.DiscardStreamInput();
   const TapInputCommit last = storage_.RecoverTapCommit();
   std::vector<Slot*> slots;
   uint64_t checksum = 0;
-  const size_t slot_count = file_.bytes().size() / slot_size_;
+  const size_t slot_count = (file_.bytes().size() - sizeof(KeptRead)) / slot_size_;
   for (size_t index = 0; index < slot_count;) {
     Slot& slot = GetSlot(index);
     const size_t count = CountSlots(slot.frame_size, slot.packet_count);
@@ -65,7 +69,11 @@ std::vector<TapFrameStore::Slot*> TapFrameStore::Recover() {
   next.rx_frames = next.removed_serial = 0;
   next.checksum = checksum;
   ++next.next_serial;
-  if (last.read_number != storage_.commits.read_count.Get()) next.unqueued_count = 0;
+  is_read_kept_ = last.unqueued_count > 0 && kept_read().read_number == last.read_number &&
+                  kept_read().checksum == HashKeptRead(last.read_size);
+  if (!is_read_kept_ && last.read_number != storage_.commits.read_count.Get()) {
+    next.unqueued_count = 0;
+  }
   next.frame_count = next.unqueued_count;
   for (const Slot* slot : slots) next.frame_count += slot->packet_count;
   storage_.CommitRefusals(commit(), next, RefusalReason::kInputLost,
@@ -78,16 +86,17 @@ std::vector<TapFrameStore::Slot*> TapFrameStore::Recover() {
 std::optional<std::pair<FrameSegmenter, size_t>> TapFrameStore::GetInterruptedRead() const {
   const TapInputCommit& last = commit().Get();
   if (last.unqueued_count == 0) return std::nullopt;
-  return {{FrameSegmenter(std::bit_cast<VirtioHeader>(last.read_header),
-                          Bytes(storage_.commits.read_buffer).first(last.read_size)),
-           last.read_queue_index}};
+  const Bytes buffer = is_read_kept_ ? Bytes(kept_read().buffer) : storage_.commits.read_buffer;
+  return {
+      {FrameSegmenter(std::bit_cast<VirtioHeader>(last.read_header), buffer.first(last.read_size)),
+       last.read_queue_index}};
 }
 
 bool TapFrameStore::ReserveRead() {
   // Each frame of a large segment repeats the headers, and removed_slot_ is not yet free.
   const size_t slot_count = kMaxFrameSize / (max_frame_size_ - kMaxTcpFrameHeaderSize) + 1 +
                             (removed_slot_ != nullptr ? removed_slot_->packet_count : 1);
-  return file_.Reserve((commit().Get().frame_count + slot_count) * slot_size_);
+  return ReserveSlots(commit().Get().frame_count + slot_count);
 }
 
 TapFrameStore::ReadBuffers TapFrameStore::BeginRead(size_t queue_index) {
@@ -109,6 +118,14 @@ void TapFrameStore::FinishRead(const FrameSegmenter& read, size_t read_size) {
   next.read_size = read.buffer().size();
   next.is_reading = false;
   commit().Set(next);
+  is_read_kept_ = false;
+}
+
+void TapFrameStore::KeepRead(const FrameSegmenter& read) {
+  if (std::exchange(is_read_kept_, true)) return;
+  std::ranges::copy(read.buffer(), kept_read().buffer.begin());
+  kept_read().read_number = commit().Get().read_number;
+  kept_read().checksum = HashKeptRead(read.buffer().size());
 }
 
 TapFrameStore::Slot* TapFrameStore::Add(const FrameSegmenter& read, size_t queue_index,
@@ -116,10 +133,8 @@ TapFrameStore::Slot* TapFrameStore::Add(const FrameSegmenter& read, size_t queue
   const size_t size = GetNextFrameSize(read, count);
   const size_t slot_count = CountSlots(size, count);
   const size_t slot_index = indexes_.FindRange(slot_count);
-  if (!file_.Reserve((slot_index + slot_count) * slot_size_)) {
-    if (count > 1) return Add(read, queue_index, now, flow);
-    Refuse(read);
-    return nullptr;
+  if (!ReserveSlots(slot_index + slot_count)) {
+    return count > 1 ? Add(read, queue_index, now, flow) : nullptr;
   }
   TapInputCommit next = commit().Get();
   const size_t index = read.frame_count() - next.unqueued_count;
@@ -181,7 +196,8 @@ void TapFrameStore::Remove(Slot& slot, bool is_taken) {
 }
 
 void TapFrameStore::FreeSlot(Slot& slot) {
-  const size_t index = (reinterpret_cast<uint8_t*>(&slot) - file_.bytes().data()) / slot_size_;
+  const size_t index =
+      (reinterpret_cast<uint8_t*>(&slot) - reinterpret_cast<uint8_t*>(&GetSlot(0))) / slot_size_;
   const size_t count = CountSlots(slot.frame_size, slot.packet_count);
   if (slot.frame_size > max_frame_size_) frame_tails_.erase(&slot);
   slot.serial = 0;
@@ -190,7 +206,7 @@ void TapFrameStore::FreeSlot(Slot& slot) {
 
 void TapFrameStore::ReleaseMemory() {
   file_.Shrink();
-  std::ranges::fill(file_.bytes(), 0);
+  std::ranges::fill(file_.bytes().subspan(sizeof(KeptRead)), 0);
   indexes_ = {};
   frame_tails_.clear();
   removed_slot_ = nullptr;

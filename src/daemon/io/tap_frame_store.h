@@ -3,8 +3,10 @@
 #include <map>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "core/wire/flow_hash.h"
 #include "daemon/io/frame_segmenter.h"
+#include "daemon/io/host_port_io.h"
 #include "daemon/io/port_storage.h"
 #include "daemon/io/slot_allocator.h"
 
@@ -13,6 +15,7 @@ namespace suvi {
 // The frames of a TapInputQueue, in equal slots of the port's input file, so that they outlive the
 // process. A TapInputCommit says which slots hold frames, and has the sum of their checksums. A
 // read stays unchanged in the shared state until all its frames are in slots, so a kill loses none.
+// If the slots do not suffice, the input file can keep the read itself.
 // Each frame that was read and is neither taken nor recovered is counted as refused.
 class TapFrameStore {
  public:
@@ -46,22 +49,26 @@ class TapFrameStore {
   // Call it first. Returns the frames of the previous store, in the order of reading.
   std::vector<Slot*> Recover();
 
-  // Returns the read of the previous store whose last frames have yet to be added, and its queue.
+  // Returns the read whose last frames have yet to be added, and its queue: one that was kept, or
+  // that of the previous store.
   [[nodiscard]] std::optional<std::pair<FrameSegmenter, size_t>> GetInterruptedRead() const;
 
   // Whether Add has space for the frames of an ordinary read.
   bool ReserveRead();
   // Returns where the next read from the device must go.
   ReadBuffers BeginRead(size_t queue_index);
-  // Each of the read's frames must then be added or refused, in order.
+  // Each of the read's frames must then be added or refused, in order, before the port's next read.
+  // Unless KeepRead is called, that must also precede the next read of any other port.
   void FinishRead(const FrameSegmenter& read, size_t read_size);
+  void KeepRead(const FrameSegmenter& read);
+  [[nodiscard]] uint64_t next_serial() const { return commit().Get().next_serial; }
   [[nodiscard]] size_t frame_count() const { return commit().Get().frame_count; }
   [[nodiscard]] size_t unqueued_count() const { return commit().Get().unqueued_count; }
   [[nodiscard]] size_t GetNextFrameSize(const FrameSegmenter& read, size_t count = 1) const {
     return read.GetFrameSize(read.frame_count() - unqueued_count(), count);
   }
   // Adds the read's next frame, or its next `count` as a run if there are enough adjacent slots.
-  // Refuses one and returns null if there is no space.
+  // Returns null if there is no space.
   Slot* Add(const FrameSegmenter& read, size_t queue_index, TimePoint now, const FlowKey& flow,
             size_t count = 1);
   void Refuse(const FrameSegmenter& read);
@@ -75,6 +82,19 @@ class TapFrameStore {
   void ReleaseMemory();
 
  private:
+  // Precedes the slots in the file.
+  struct alignas(kCacheLineSize) KeptRead {
+    // Of the number and the read's bytes.
+    uint64_t checksum;
+    uint64_t read_number;
+    std::array<uint8_t, kMaxFrameSize> buffer;
+  };
+
+  [[nodiscard]] KeptRead& kept_read() const {
+    return *reinterpret_cast<KeptRead*>(file_.bytes().data());
+  }
+  [[nodiscard]] uint64_t HashKeptRead(size_t read_size) const;
+  bool ReserveSlots(size_t count) { return file_.Reserve(sizeof(KeptRead) + count * slot_size_); }
   [[nodiscard]] DoubleBuffer<TapInputCommit>& commit() const { return storage_.port_commits().tap; }
   [[nodiscard]] Slot& GetSlot(size_t index) const;
   // Both are for a frame of `size` bytes. The first omits the bytes that do not outlive the
@@ -93,6 +113,8 @@ class TapFrameStore {
   size_t slot_size_;
   InputFile file_;
   SlotAllocator indexes_;
+  // The last read is in kept_read.
+  bool is_read_kept_ = false;
   // It stays unchanged until the next removal, since its own may be void.
   Slot* removed_slot_ = nullptr;
   std::vector<uint8_t> oversized_frame_;

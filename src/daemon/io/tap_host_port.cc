@@ -31,8 +31,7 @@ TapInputQueue::Limits GetQueueLimits(const SwitchConfig& config, Rate rate) {
   return {.capacity = kTapQueueLength * frame_size,
           .quantum = std::clamp<size_t>(rate.GetBytesIn(100us), frame_size, kMaxFrameSize),
           .max_frame_size = frame_size,
-          .target = 5000us + 2 * config.batch_interval() + 2 * rate.GetTransferTime(frame_size),
-          .timeout = config.settings.hold_timeout};
+          .target = 5000us + 2 * config.batch_interval() + 2 * rate.GetTransferTime(frame_size)};
 }
 
 // A queue's backlog keeps the link busy until the kernel has refilled its ring, or until its
@@ -255,7 +254,10 @@ void TapHostPort::CountKernelDrops() {
 }
 
 void TapHostPort::UpdateSteering() {
-  if (device_->queues.size() == 1 || !device_->counter.is_open()) return;
+  if (device_->queues.size() == 1 || !device_->counter.is_open() ||
+      *taken_frames_.steering_hash() == kStatelessSteeringHash) {
+    return;
+  }
   if (monitor_->steering_task.is_running())
     monitor_->steering_task.Poll(false, [] { return true; });
   if (monitor_->steering_task.is_running() || steered_classes_ == config_.classes) return;
@@ -339,9 +341,6 @@ void TapHostPort::BeginBatch(TimePoint now) {
     output_.WriteKeptFrames([this](std::span<const iovec> pieces) { return WriteDevice(pieces); });
     is_output_blocked_ = output_.has_kept_frames();
   }
-  // Before the first batch, the last sign of a running switch is the newest recovered frame.
-  const Duration gap = now - std::max(batch_time_, input_->last_push_time());
-  if (gap > 2 * config_.probe_period()) input_->HandleStall(gap);
   earliest_input_time_ = std::max({std::exchange(batch_time_, now), connection_time_,
                                    now - std::max(config_.probe_period(), kMaxLateness)});
   if (now >= memory_release_time_ && input_->empty()) {
@@ -395,7 +394,7 @@ std::optional<size_t> TapHostPort::FindMarkedInputEnd() {
     }
     if (!device_->counter.is_open() && HasRingInput(device_->queues)) return std::nullopt;
   }
-  marked_serial_ = marked_serial_.value_or(storage_.port_commits().tap.Get().next_serial);
+  marked_serial_ = marked_serial_.value_or(input_->GetEndSerial());
   return input_->HasFrameBefore(*marked_serial_) ? std::nullopt : std::optional(0);
 }
 

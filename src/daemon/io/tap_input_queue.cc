@@ -35,11 +35,13 @@ TapInputQueue::TapInputQueue(const Limits& limits, FlowFilter can_accept_flow,
       get_destination_(std::move(get_destination)),
       classes_(classes),
       max_frame_count_(limits.capacity / GetCharge(0)),
-      store_(storage, limits.max_frame_size, max_frame_count_) {
+      store_(storage, limits.max_frame_size, 2 * max_frame_count_) {
   for (Slot* slot : store_.Recover()) RecoverSlot(slot);
-  if (const auto read = store_.GetInterruptedRead()) {
-    AddFrames(read->first, read->second, empty() ? GetMonotonicTime() : last_push_time_);
-  }
+  AddInterruptedRead(last_push_time_ == TimePoint() ? GetMonotonicTime() : last_push_time_);
+}
+
+void TapInputQueue::AddInterruptedRead(TimePoint now) {
+  if (const auto read = store_.GetInterruptedRead()) AddFrames(read->first, read->second, now);
 }
 
 void TapInputQueue::RecoverSlot(Slot* slot) {
@@ -58,22 +60,28 @@ void TapInputQueue::RecoverSlot(Slot* slot) {
   AddFragment(slot, *packet, MatchFragment(*packet, slot->queue_index, slot->push_time));
 }
 
-void TapInputQueue::HandleStall(Duration duration) {
-  stall_time_ =
-      duration > limits_.timeout ? Duration() : std::min(stall_time_ + duration, limits_.timeout);
-}
-
 size_t TapInputQueue::GetCharge(size_t frame_size, size_t packet_count) const {
   return std::max(frame_size, packet_count * (limits_.max_frame_size / kMaxSlotOverhead));
 }
 
 bool TapInputQueue::MustYieldSpace(size_t queue_index) const {
   const size_t reserve = queue_classes_[queue_index] * max_frame_count_ / kClassReserveDivisor;
-  return backlogs_[queue_index] > 0 && store_.frame_count() + reserve >= max_frame_count_;
+  return backlogs_[queue_index] > 0 &&
+         store_.frame_count() - unpaused_frame_count_ + reserve >= max_frame_count_;
+}
+
+bool TapInputQueue::ReserveRead() {
+  // If the file cannot grow, a flood must leave half of it to the senders that wait.
+  while (!empty() && !store_.ReserveRead()) {
+    if (2 * unpaused_frame_count_ <= store_.frame_count()) return false;
+    DropFromLargestFlows();
+  }
+  return true;
 }
 
 bool TapInputQueue::HasFrameBefore(uint64_t serial) const {
-  return held_fragments_.HasFragmentBefore(serial) ||
+  return (has_kept_read() && store_.next_serial() < serial) ||
+         held_fragments_.HasFragmentBefore(serial) ||
          std::ranges::any_of(flows_, [&](const auto& entry) {
            const Flow& flow = *entry.second;
            return !flow.entries.empty() && flow.entries.front()->serial < serial;
@@ -95,6 +103,7 @@ bool TapInputQueue::HasAcceptedFlow() const {
   const auto is_accepted = [&](const Flow& flow) {
     return (!flow.entries.empty() || flow.role == Role::kRepresentative) && IsAccepted(flow);
   };
+  if (has_kept_read() && store_.frame_count() == store_.unqueued_count()) return true;
   return !empty() && std::ranges::any_of(class_flows_, [&](const ClassFlows& flows) {
     return std::ranges::any_of(flows.new_flows, is_accepted) ||
            std::ranges::any_of(flows.old_flows, is_accepted);
@@ -111,7 +120,6 @@ TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key, TrafficClass traffic_cl
     flow->is_new = flows_.size() <= kMaxPriorityFlowCount || key == FlowKey();
     flow->traffic_class = traffic_class;
     flow->key = key;
-    flow->uses_ecn = false;
     flow->deficit = static_cast<ptrdiff_t>(limits_.quantum);
     GetList(*flow).splice(GetList(*flow).end(), free_flows_, flow);
     listed_classes_ |= GetClassBit(traffic_class);
@@ -149,9 +157,7 @@ TapInputQueue::Flow* TapInputQueue::FindFrameFlow(std::optional<IpPacket> packet
   const FlowKey key = packet ? GetFlowKey(*packet) : FlowKey();
   open_datagrams_.AddOtherFrame(queue_index);
   if (!held_fragments_.empty()) AppendFragments(held_fragments_.ReleaseBefore(key));
-  Flow& flow = GetFlow(key, traffic_class);
-  flow.uses_ecn |= packet && packet->is_ecn_capable();
-  return &flow;
+  return &GetFlow(key, traffic_class);
 }
 
 OpenDatagrams::Match TapInputQueue::MatchFragment(IpPacket packet, size_t queue_index,
@@ -194,14 +200,14 @@ void TapInputQueue::AppendEntry(Flow& flow, Slot* slot, TrafficClass traffic_cla
   flow.entries.push_back({slot, ++last_position_, traffic_class});
   idle_classes_ &= ~GetClassBit(traffic_class);
   const size_t charge = GetCharge(slot->frame_size, slot->packet_count);
-  flow.byte_count += charge;
-  byte_count_ += charge;
   backlogs_[slot->queue_index] += charge;
+  if (slot->queue_index != kUnpausedQueue) return;
+  flow.unpaused_size += charge;
+  unpaused_frame_count_ += slot->packet_count;
 }
 
 size_t TapInputQueue::Push(const VirtioHeader& header, Bytes buffer, TimePoint now,
                            size_t queue_index) {
-  if (backlogs_[kUnpausedQueue] == 0) stall_time_ = {};
   const FrameSegmenter read(header, buffer);
   store_.FinishRead(read, buffer.size());
   AddFrames(read, queue_index, now);
@@ -232,8 +238,14 @@ void TapInputQueue::AddFrames(const FrameSegmenter& read, size_t queue_index, Ti
       DropFromLargestFlows();
     }
     Slot* slot = store_.Add(read, queue_index, now, match.key, count);
-    if (slot == nullptr) continue;
-    flow != nullptr ? AppendEntry(*flow, slot, traffic_class) : AddFragment(slot, *packet, match);
+    if (slot != nullptr) {
+      flow != nullptr ? AppendEntry(*flow, slot, traffic_class) : AddFragment(slot, *packet, match);
+    } else if (!is_unpaused) {
+      store_.KeepRead(read);
+      return ReleaseHeldFragments();
+    } else {
+      backlogs_[kUnpausedQueue] > 0 ? DropFromLargestFlows() : store_.Refuse(read);
+    }
   }
 }
 
@@ -283,7 +295,6 @@ TapInputQueue::Flow* TapInputQueue::SelectFlow(ClassFlows& flows) {
         continue;
       }
     } else if (is_rejected) {
-      flow.was_rejected = true;
       if (SuspendFlow(list)) continue;
       rejected_count += &list == &old_flows ? 1 : 0;
     } else if (flow.deficit > 0) {
@@ -397,40 +408,42 @@ TapInputQueue::Flow& TapInputQueue::KeepFragmentOrder(Flow& flow) {
 std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {
   // The FlowFilter accepts a class again only in a later batch.
   if (std::exchange(idle_time_, now) != now) idle_classes_ = 0;
+  if (has_kept_read()) AddInterruptedRead(now);
   ClassSet waiting_classes = 0;
-  while (Flow* next_flow = SelectClassAndFlow(waiting_classes)) {
-    Flow& front = *next_flow;
-    // A flow that is served early repays that from its deficit.
-    Flow& selected = front.entries.front()->push_time > link_time ? FindEarlierFlow(front) : front;
-    // It also pays for the frames that must precede its own, so that other flows keep their turns.
-    Flow& flow = fragments_.empty() ? selected : FindUnfinishedFlow(KeepFragmentOrder(selected));
-    if (&flow != &selected && flow.entries.front()->packet_count > 1 && !run_policy_.can_accept())
-      break;
-    last_push_time_ = flow.entries.front()->push_time;
-    last_queue_index_ = flow.entries.front()->queue_index;
-    last_packet_count_ = flow.entries.front()->packet_count;
-    Bytes frame = store_.GetFrame(*flow.entries.front().slot);
-    if (flow.fragment_count > 0) RecordFragment(flow, frame);
-    const bool is_taken = !SignalCongestion(flow, frame, now - last_push_time_, now);
-    const TrafficClass traffic_class = selected.traffic_class;
-    RemoveFirstEntry(flow, is_taken);
-    if (flow.role == Role::kSuspended) ResumeIfEmpty(flows_.at(flow.key));
-    if (!is_taken) continue;
-    selected.deficit -= static_cast<ptrdiff_t>(frame.size());
-    scheduler_.Charge(traffic_class, frame.size(), waiting_classes | GetClassBit(traffic_class),
-                      classes_.minimum_shares);
-    return frame;
+  Flow* front = SelectClassAndFlow(waiting_classes);
+  if (front == nullptr) return std::nullopt;
+  // A flow that is served early repays that from its deficit.
+  Flow& selected = front->entries.front()->push_time > link_time ? FindEarlierFlow(*front) : *front;
+  // It also pays for the frames that must precede its own, so that other flows keep their turns.
+  Flow& flow = fragments_.empty() ? selected : FindUnfinishedFlow(KeepFragmentOrder(selected));
+  if (&flow != &selected && flow.entries.front()->packet_count > 1 && !run_policy_.can_accept()) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  last_push_time_ = flow.entries.front()->push_time;
+  last_queue_index_ = flow.entries.front()->queue_index;
+  last_packet_count_ = flow.entries.front()->packet_count;
+  Bytes frame = store_.GetFrame(*flow.entries.front().slot);
+  if (flow.fragment_count > 0) RecordFragment(flow, frame);
+  frame = SignalCongestion(flow, frame, now - last_push_time_, now);
+  const TrafficClass traffic_class = selected.traffic_class;
+  RemoveEntry(flow, flow.entries.begin(), /*is_taken=*/true);
+  if (flow.role == Role::kSuspended) ResumeIfEmpty(flows_.at(flow.key));
+  selected.deficit -= static_cast<ptrdiff_t>(frame.size());
+  scheduler_.Charge(traffic_class, frame.size(), waiting_classes | GetClassBit(traffic_class),
+                    classes_.minimum_shares);
+  return frame;
 }
 
-void TapInputQueue::RemoveFirstEntry(Flow& flow, bool is_taken) {
-  const Entry entry = flow.entries.front();
+void TapInputQueue::RemoveEntry(Flow& flow, std::pmr::list<Entry>::iterator position,
+                                bool is_taken) {
+  const Entry entry = *position;
   const size_t charge = GetCharge(entry->frame_size, entry->packet_count);
-  flow.byte_count -= charge;
-  byte_count_ -= charge;
   backlogs_[entry->queue_index] -= charge;
-  flow.entries.pop_front();
+  if (entry->queue_index == kUnpausedQueue) {
+    flow.unpaused_size -= charge;
+    unpaused_frame_count_ -= entry->packet_count;
+  }
+  flow.entries.erase(position);
   if (flow.fragment_count > 0) {
     flow.fragment_count -=
         fragments_.erase({flow.destination, entry.traffic_class, uint64_t{entry.position}});
@@ -441,60 +454,52 @@ void TapInputQueue::RemoveFirstEntry(Flow& flow, bool is_taken) {
   }
 }
 
-bool TapInputQueue::SignalCongestion(Flow& flow, Bytes& frame, Duration delay, TimePoint now) {
-  if (delay > limits_.timeout + stall_time_ &&
-      flow.entries.front()->queue_index == kUnpausedQueue) {
-    return true;
-  }
+Bytes TapInputQueue::SignalCongestion(Flow& flow, Bytes frame, Duration delay, TimePoint now) {
   // The wait of a flow's only frame is due to other flows.
   if (delay <= limits_.target || flow.entries.size() == 1) {
     flow.signal_time = kNever;
     flow.signal_count = 0;
-    flow.was_rejected = false;
-    return false;
+    return frame;
   }
   if (flow.signal_time == kNever) flow.signal_time = now + kSignalInterval;
-  if (now < flow.signal_time) return false;
+  if (now < flow.signal_time) return frame;
   const std::optional<IpPacket> packet = ParseIpFrame(frame);
-  if (!packet) return false;
-  // TCP with ECN sends its retransmissions and bare acknowledgments as not ECN-capable.
-  const std::optional<TcpLayout> layout = TcpLayout::Parse(*packet);
-  const bool must_drop =
-      flow.was_rejected && !flow.uses_ecn && layout && frame.size() > layout->payload_offset;
-  if (!must_drop && !packet->is_ecn_capable()) return false;
+  if (!packet || !packet->is_ecn_capable()) return frame;
   marked_frame_.assign(frame.begin(), frame.end());
   MarkCongestion(&marked_frame_[kEthernetHeaderSize]);
-  frame = marked_frame_;
   flow.signal_time = now + FromSeconds(ToSeconds(kSignalInterval) / std::sqrt(++flow.signal_count));
-  return must_drop;
+  return marked_frame_;
 }
 
 void TapInputQueue::DropFromLargestFlows() {
   const auto is_smaller = [](FlowList::iterator first, FlowList::iterator second) {
-    return first->byte_count < second->byte_count;
+    return first->unpaused_size < second->unpaused_size;
   };
   std::vector<FlowList::iterator> heap;
   heap.reserve(flows_.size());
-  // Hosts that both send and forward a flow can give it frames of two queues.
-  const auto is_unpaused = [](Entry entry) { return entry->queue_index == kUnpausedQueue; };
   PerClass<size_t> class_sizes{};
   for (const auto& [key, flow] : flows_) {
-    if (std::ranges::none_of(flow->entries, is_unpaused)) continue;
+    if (flow->unpaused_size == 0) continue;
     heap.push_back(flow);
-    if (is_unpaused(flow->entries.front())) class_sizes[flow->traffic_class] += flow->byte_count;
+    class_sizes[flow->traffic_class] += flow->unpaused_size;
   }
+  const size_t& backlog = backlogs_[kUnpausedQueue];
+  // The backlog is below the capacity if the input file cannot grow.
+  const size_t full_size = std::min(backlog, limits_.capacity);
   for (TrafficClass victim_class = kTrafficClassCount; victim_class-- > 0;) {
-    if (class_sizes[victim_class] <= limits_.capacity / kProtectedSizeDivisor) continue;
+    if (class_sizes[victim_class] <= full_size / kProtectedSizeDivisor) continue;
     std::erase_if(heap,
                   [&](FlowList::iterator flow) { return flow->traffic_class != victim_class; });
     break;
   }
   std::ranges::make_heap(heap, is_smaller);
-  const size_t& backlog = backlogs_[kUnpausedQueue];
-  const size_t kept_size = backlog - std::min(backlog, limits_.capacity / kOverflowDivisor + 1);
-  while (backlog > kept_size && !heap.front()->entries.empty()) {
+  const size_t kept_size = backlog - std::min(backlog, full_size / kOverflowDivisor + 1);
+  // A tunnel's flow can have both the host's own packets and forwarded ones.
+  const auto is_unpaused = [](Entry entry) { return entry->queue_index == kUnpausedQueue; };
+  while (backlog > kept_size && heap.front()->unpaused_size > 0) {
     std::ranges::pop_heap(heap, is_smaller);
-    RemoveFirstEntry(*heap.back(), /*is_taken=*/false);
+    Flow& flow = *heap.back();
+    RemoveEntry(flow, std::ranges::find_if(flow.entries, is_unpaused), /*is_taken=*/false);
     ResumeIfEmpty(heap.back());
     std::ranges::push_heap(heap, is_smaller);
   }

@@ -26,9 +26,9 @@ using DestinationFunction = std::function<size_t(const FlowKey& flow)>;
 // class, the scheduler is that of FQ-CoDel (RFC 8290): deficit round-robin over flows, new flows
 // first. It serves one frame at a time, so a large segment delays another flow by one quantum at
 // most. A flow that the FlowFilter rejects waits, and the others pass it. Unlike in the RFC, flows
-// have exact keys, and only TCP loses a frame for delay alone. See journal/host-queues.md.
+// have exact keys, and no frame is dropped for its delay. See journal/host-queues.md.
 //
-// Only the frames of the device's kUnpausedQueue are dropped for lack of space or time. The caller
+// Only the frames of the device's kUnpausedQueue are dropped, for lack of space. The caller
 // bounds the others by not reading their queues. The fragments for a destination and class leave in
 // the order in which they were queued, so that the scheduler does not spread a datagram; see
 // OpenDatagrams and HeldFragments. Another class passes only between datagrams, since new rules
@@ -42,11 +42,8 @@ class TapInputQueue {
     size_t quantum = 0;
     // As for TapFrameStore.
     size_t max_frame_size = 0;
-    // While a flow's frames keep waiting this long, CoDel (RFC 8289) marks some with ECN, or drops
-    // them if they are data of TCP without ECN that the FlowFilter has rejected.
+    // While a flow's frames keep waiting this long, CoDel (RFC 8289) marks some with ECN.
     Duration target{};
-    // A frame of kUnpausedQueue that has waited this long is dropped; see HandleStall.
-    Duration timeout{};
   };
 
   // Starts with the frames that the previous queue left in `storage`, or was reading. `classes`
@@ -60,9 +57,13 @@ class TapInputQueue {
 
   void SetRunPolicy(RunPolicy policy) { run_policy_ = std::move(policy); }
 
-  [[nodiscard]] bool empty() const { return byte_count_ == 0 && held_fragments_.empty(); }
+  [[nodiscard]] bool empty() const { return store_.frame_count() == 0; }
   // False if Pop would return nothing.
   [[nodiscard]] bool HasAcceptedFlow() const;
+  // The serial that follows those of all frames that were read.
+  [[nodiscard]] uint64_t GetEndSerial() const {
+    return store_.next_serial() + store_.unqueued_count();
+  }
   // Whether a frame remains that was read before the one with `serial`.
   [[nodiscard]] bool HasFrameBefore(uint64_t serial) const;
   // Those with a queued fragment for that result of the DestinationFunction.
@@ -83,8 +84,11 @@ class TapInputQueue {
   // For a time in which the rest of a datagram cannot be read.
   void ReleaseHeldFragments();
 
-  // False while the input file cannot grow, unless the queue is empty.
-  bool ReserveRead() { return empty() || store_.ReserveRead(); }
+  // The store had no space for some frames of the last read. Pop adds them, and no read may begin
+  // until then.
+  [[nodiscard]] bool has_kept_read() const { return store_.unqueued_count() > 0; }
+  // For a queue that can be paused. False while the input file cannot grow, unless it is empty.
+  bool ReserveRead();
   // Returns where the next read from the device must go.
   TapFrameStore::ReadBuffers BeginRead(size_t queue_index = kUnpausedQueue) {
     return store_.BeginRead(queue_index);
@@ -100,9 +104,6 @@ class TapInputQueue {
   [[nodiscard]] TimePoint last_push_time() const { return last_push_time_; }
   [[nodiscard]] size_t last_packet_count() const { return last_packet_count_; }
   [[nodiscard]] size_t last_queue_index() const { return last_queue_index_; }
-  // Extends the timeout, to at most twice its length and until the queue is empty, by a time in
-  // which the switch did not run. A stall that alone exceeds the timeout extends nothing.
-  void HandleStall(Duration duration);
   // Returns the memory of earlier backlogs to the system. The queue must be empty.
   void ReleaseMemory();
 
@@ -128,9 +129,9 @@ class TapInputQueue {
 
     FlowKey key;
     std::pmr::list<Entry> entries;
-    size_t byte_count = 0;
+    // The charge of its entries from kUnpausedQueue.
+    size_t unpaused_size = 0;
     ptrdiff_t deficit = 0;
-    bool uses_ecn = false;
     // Of the ClassFlows that lists it.
     TrafficClass traffic_class = kDefaultClass;
     // It is in new_flows.
@@ -138,8 +139,6 @@ class TapInputQueue {
     // While its frames wait longer than `target`: when CoDel next acts, and how often it has.
     TimePoint signal_time = kNever;
     uint32_t signal_count = 0;
-    // The FlowFilter has rejected it during that time, so the wait is not only for the link.
-    bool was_rejected = false;
     Role role = Role::kOrdinary;
     // Its key in suspended_flows unless the role is kOrdinary, and in fragments_.
     size_t destination = 0;
@@ -187,6 +186,7 @@ class TapInputQueue {
   void RecoverSlot(Slot* slot);
   // Adds the frames of `read` that the store has yet to get.
   void AddFrames(const FrameSegmenter& read, size_t queue_index, TimePoint now);
+  void AddInterruptedRead(TimePoint now);
   void AddFragment(Slot* slot, IpPacket packet, const OpenDatagrams::Match& match);
   void AppendFragments(const HeldFragments::Fragments& fragments);
   void AppendEntry(Flow& flow, Slot* slot, TrafficClass traffic_class);
@@ -210,16 +210,17 @@ class TapInputQueue {
   Flow& FindUnfinishedFlow(Flow& flow);
   // For the first entry of `flow`, if it is a fragment.
   void RecordFragment(const Flow& flow, Bytes frame);
-  // Replaces `frame`, which has waited for `delay`, by a marked copy, or returns true to drop it.
-  bool SignalCongestion(Flow& flow, Bytes& frame, Duration delay, TimePoint now);
+  // Returns `frame`, which has waited for `delay`, or a marked copy.
+  Bytes SignalCongestion(Flow& flow, Bytes frame, Duration delay, TimePoint now);
   void DropFromLargestFlows();
-  void RemoveFirstEntry(Flow& flow, bool is_taken);
+  void RemoveEntry(Flow& flow, std::pmr::list<Entry>::iterator position, bool is_taken);
 
   Limits limits_;
   FlowFilter can_accept_flow_;
   RunPolicy run_policy_;
   DestinationFunction get_destination_;
   const ClassPlan& classes_;
+  // The store has this many slots for kUnpausedQueue, and as many for the other queues.
   size_t max_frame_count_;
   TapFrameStore store_;
   std::pmr::unsynchronized_pool_resource memory_;
@@ -240,14 +241,14 @@ class TapInputQueue {
   // The flows that FindEarlierFlowWithPorts has yet to examine for the frame with that position.
   std::vector<FlowKey> keys_with_ports_;
   uint64_t portless_position_ = 0;
-  Duration stall_time_{};
   // Nodes for reuse.
   FlowList free_flows_;
   absl::flat_hash_map<FlowKey, FlowList::iterator> flows_;
   std::array<size_t, kTapQueueCount> backlogs_{};
   // Of each device queue's last frame.
   std::array<TrafficClass, kTapQueueCount> queue_classes_{};
-  size_t byte_count_ = 0;
+  // Of kUnpausedQueue.
+  size_t unpaused_frame_count_ = 0;
   TimePoint last_push_time_;
   size_t last_queue_index_ = 0;
   size_t last_packet_count_ = 1;

@@ -34,16 +34,19 @@ struct SteeringChoice {
   static constexpr uint32_t kChoiceMask = (1 << kCountShift) - 1;
 
   // The number of entered frames, modulo 2^24, above the choice: a slot's class, or a group's queue
-  // from kFirstHashedQueue on.
+  // from kTcpQueue or kFirstHashedQueue on.
   uint32_t state = 0;
   // The ToR's count, above zeros.
   uint32_t left_state = 0;
 };
 
-inline constexpr size_t kSteeringGroupCount = 256;
+// TCP has the upper half of the groups and of the flow slots.
+inline constexpr size_t kSteeringGroupCount = 2 * size_t{256};
 // A flow beside n paused flows of other classes shares the pause of one in n of 4,096 cases.
 inline constexpr size_t kFlowSlotCount = 2 * size_t{4096};
-inline constexpr size_t kOpenDatagramCount = 32;
+// A hash of a datagram's key selects a bucket, which the program searches whole.
+inline constexpr size_t kDatagramBucketCount = 256;
+inline constexpr size_t kDatagramBucketLength = 32;
 
 struct FrameCounterValue {
   SentFrameCounts sent;
@@ -51,12 +54,12 @@ struct FrameCounterValue {
   uint64_t begun_count = 0;
   // See TakenFrameLog.
   std::array<uint64_t, kTapQueueCount> taken_counts{};
-  // HashSteeringProgram of the attached program.
+  // SteeringProgram::hash of the attached program.
   uint64_t steering_hash = 0;
   // Of the group that has last taken each queue.
   std::array<uint64_t, kTapQueueCount> queue_classes{};
   // The incomplete datagrams, with the class whose queues their first fragments have used.
-  std::array<uint64_t, kOpenDatagramCount> datagram_classes{};
+  std::array<uint64_t, kDatagramBucketCount * kDatagramBucketLength> datagram_classes{};
   std::array<PerClass<SteeringChoice>, kSteeringGroupCount> groups{};
   std::array<SteeringChoice, kFlowSlotCount> flow_slots{};
 };

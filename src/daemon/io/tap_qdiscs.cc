@@ -15,8 +15,13 @@ constexpr int kShortRingLength = 30;
 // Takes what a queue sends until its throttle acts, and during a pause of the ToR: 2 s of full-size
 // frames at 100 Mbit/s.
 constexpr int kLongRingLength = 16384;
-// In packets. It holds the default send buffers of 256 sockets.
-constexpr uint32_t kFifoLength = 65536;
+// In packets. The sockets' send buffers bound a queue. This length, that of 15,000 default buffers
+// with the smallest packets, only stops programs that close their sockets instead of blocking.
+constexpr uint32_t kFifoLength = 1 << 22;
+// Forwarded TCP has no socket, and can be a flood without a window.
+constexpr uint32_t kTcpFifoLength = 1 << 18;
+// In bytes, of a token bucket's queue. The kernel's sum must not overflow.
+constexpr uint32_t kMaxQueueSize = 0xf000'0000;
 // A bucket drops a packet that exceeds its burst. The time makes up for a timer that fires late.
 constexpr double kMinBurstSize = 66 << 10;
 constexpr Duration kBurstTime = std::chrono::milliseconds(2);
@@ -68,7 +73,7 @@ void SetTokenBucket(const TapQdiscs& qdiscs, RouteSocket& socket, size_t index, 
   socket.SendRequest(RTM_NEWQDISC, flags,
                      Request{.qdisc = AddressQueue(qdiscs, index),
                              .parameters = {.rate = {.linklayer = TC_LINKLAYER_ETHERNET, .rate = 1},
-                                            .limit = kFifoLength * 1514},
+                                            .limit = kMaxQueueSize},
                              .rate = std::bit_cast<std::array<uint32_t, 2>>(bytes_per_second),
                              .burst_size = static_cast<uint32_t>(std::max(
                                  qdiscs.link_rate.GetBytesIn(kBurstTime), kMinBurstSize))});
@@ -115,7 +120,9 @@ void TapQdiscs::InstallIfMissing(RouteSocket& socket) const {
     const bool is_unpaused = queue_count > 1 && index == kUnpausedQueue;
     socket.SendRequest(RTM_NEWQDISC, kReplaceFlags,
                        FifoRequest{.qdisc = AddressQueue(*this, index),
-                                   .length = is_unpaused ? kTapQueueLength : kFifoLength});
+                                   .length = is_unpaused         ? kTapQueueLength
+                                             : IsTcpQueue(index) ? kTcpFifoLength
+                                                                 : kFifoLength});
   }
 }
 

@@ -15,7 +15,8 @@ namespace suvi {
 struct TapQdiscs {
   // Whether the queue with `index` of the device, from 0 to queue_count, has a token bucket.
   [[nodiscard]] bool HasTokenBucket(size_t index) const {
-    return !has_backpressure && (queue_count == 1 || index >= kIcmpQueue);
+    return !has_backpressure &&
+           (queue_count == 1 || (index != kUnpausedQueue && !IsTcpQueue(index)));
   }
   // The device's txqueuelen.
   [[nodiscard]] int GetRingLength() const;

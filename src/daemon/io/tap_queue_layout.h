@@ -13,13 +13,13 @@
 
 namespace suvi {
 
-// Frames that are not IP, neighbor discovery, and packets other than TCP that the host forwards
-// from another source address. No socket can be blocked for them, so the ToR always reads this
+// Frames that are not IP, neighbor discovery, and packets other than TCP that are charged to no
+// socket, such as forwarded ones. Nothing can be blocked for them, so the ToR always reads this
 // queue, and drops from its largest flows. It is also the only queue of a device that the user has
 // created.
 inline constexpr size_t kUnpausedQueue = 0;
 // The first of one for each class. TCP slows down on ECN marks, so its backlog can be in the ToR,
-// where each flow has its turn.
+// where each flow has its turn. Further destinations take an empty one from kFirstSharedTcpQueue.
 inline constexpr size_t kTcpQueue = 1;
 // Only of the default class.
 inline constexpr size_t kIcmpQueue = kTcpQueue + kTrafficClassCount;
@@ -28,9 +28,15 @@ inline constexpr size_t kIcmpQueue = kTcpQueue + kTrafficClassCount;
 inline constexpr size_t kFirstHashedQueue = kIcmpQueue + 1;
 inline constexpr size_t kFirstSharedQueue = kFirstHashedQueue + kTrafficClassCount;
 inline constexpr size_t kSharedQueueCount = 14;
-inline constexpr size_t kTapQueueCount = kFirstSharedQueue + kSharedQueueCount;
+inline constexpr size_t kFirstSharedTcpQueue = kFirstSharedQueue + kSharedQueueCount;
+inline constexpr size_t kSharedTcpQueueCount = 8;
+inline constexpr size_t kTapQueueCount = kFirstSharedTcpQueue + kSharedTcpQueueCount;
 
 using TapQueueSet = std::bitset<kTapQueueCount>;
+
+constexpr bool IsTcpQueue(size_t index) {
+  return (index >= kTcpQueue && index < kIcmpQueue) || index >= kFirstSharedTcpQueue;
+}
 
 // Of a class's queue from kTcpQueue, or from kFirstHashedQueue. The default class comes first.
 constexpr size_t GetQueueOffset(TrafficClass traffic_class) {

@@ -64,10 +64,11 @@ void TapQueueReader::BeginBatch() {
 size_t TapQueueReader::GetBacklogLimit(size_t layout_index) const {
   if (layout_index == kUnpausedQueue) return SIZE_MAX;
   if (is_input_file_full_ || input_.MustYieldSpace(layout_index)) return 0;
-  return layout_index < kIcmpQueue ? limits_.tcp_backlog.value() : limits_.other_backlog;
+  return IsTcpQueue(layout_index) ? limits_.tcp_backlog.value() : limits_.other_backlog;
 }
 
 TapQueueSet TapQueueReader::GetReadableQueues() const {
+  if (input_.has_kept_read()) return {};
   const TapQueueSet yielding_queues = input_.GetYieldingQueues() >> first_layout_index_;
   TapQueueSet queues = ready_queues_ & ~yielding_queues;
   for (uint64_t bits = queues.to_ulong(); bits != 0; bits &= bits - 1) {
@@ -90,6 +91,7 @@ bool TapQueueReader::ReadReadyQueues() {
     if (queues.none()) break;
     for (uint64_t bits = queues.to_ulong(); bits != 0; bits &= bits - 1) {
       const size_t index = std::countr_zero(bits);
+      if (input_.has_kept_read()) break;
       if (GetLayoutIndex(index) != kUnpausedQueue && !input_.ReserveRead()) {
         is_input_file_full_ = true;
         input_.ReleaseHeldFragments();

@@ -14,9 +14,9 @@ namespace suvi {
 class TapQueueReader {
  public:
   struct Limits {
-    // In bytes, of each class. Nothing if the device cannot be paused.
+    // In bytes, of each queue for TCP. Nothing if the device cannot be paused.
     std::optional<size_t> tcp_backlog;
-    // Of each later queue.
+    // Of each other queue.
     size_t other_backlog = 0;
     // For kFragmentTimeout and the frames' push times.
     TimePoint (*get_time)() = GetMonotonicTime;

@@ -15,8 +15,9 @@ using bpf::Combine, bpf::Compute, bpf::Compute32, bpf::Join, bpf::LoadHalfWord,
     bpf::StoreWord, bpf::UpdateAtomically, bpf::UpdateAtomically32;
 
 constexpr uint32_t kHashFactor = kSteeringHashFactor;
-constexpr int kGroupShift = 32 - std::countr_zero(kSteeringGroupCount);
-// TCP has the upper half of the slots, because its queues are seldom paused.
+constexpr size_t kFirstTcpGroup = kSteeringGroupCount / 2;
+constexpr int kGroupShift = 32 - std::countr_zero(kFirstTcpGroup);
+// TCP has its own slots, because its queues are seldom paused.
 constexpr size_t kFirstTcpSlot = kFlowSlotCount / 2;
 constexpr int kSlotShift = 32 - std::countr_zero(kFirstTcpSlot);
 // In a flow slot's choice, beside its class: it has had a first fragment since it got that class.
@@ -32,6 +33,17 @@ constexpr size_t kGroupOffset = offsetof(FrameCounterValue, groups);
 constexpr size_t kFlowSlotOffset = offsetof(FrameCounterValue, flow_slots);
 constexpr size_t kStateOffset = offsetof(SteeringChoice, state);
 constexpr size_t kLeftOffset = offsetof(SteeringChoice, left_state);
+
+// The queues among which the groups of TCP, or of the other protocols, choose.
+struct QueuePool {
+  [[nodiscard]] bool is_tcp() const { return first_class_queue == kTcpQueue; }
+
+  size_t first_class_queue;
+  size_t first_shared_queue;
+  size_t shared_count;
+};
+constexpr QueuePool kTcpPool{kTcpQueue, kFirstSharedTcpQueue, kSharedTcpQueueCount};
+constexpr QueuePool kHashedPool{kFirstHashedQueue, kFirstSharedQueue, kSharedQueueCount};
 
 // The registers that outlast a load from the packet.
 constexpr uint8_t kQueue = BPF_REG_7;
@@ -133,25 +145,29 @@ Program EnterFlowSlot() {
                                 UpdateAtomically32(BPF_OR, kSlot, kStateOffset, BPF_REG_3)})})});
 }
 
+// Within FollowFirstFragment: the counter's address plus the offset of the datagram's bucket.
+constexpr uint8_t kBucket = BPF_REG_5;
+
 // For a first fragment, even in its own class: new rules can replace the program before the rest.
-// If no entry is free, it replaces one, which is most likely of a datagram that its sender has
-// abandoned.
+// If no entry of the bucket in kBucket is free, it replaces one, which is most likely of a datagram
+// that its sender has abandoned.
 Program AddDatagramClass() {
   constexpr uint8_t kEntry = BPF_REG_1;
   Program program = Join({LoadVariable(kEntry, kDatagramKey), Combine(BPF_OR, kEntry, kClass),
                           Compute(BPF_MOV, BPF_REG_0, 1)});
-  for (size_t index = 0; index < kOpenDatagramCount; ++index) {
+  for (size_t index = 0; index < kDatagramBucketLength; ++index) {
     program = Join(
         {program, SkipIf(BPF_REG_0, BPF_JEQ, 0,
                          {Compute(BPF_MOV, BPF_REG_0, 0),
-                          UpdateAtomically(BPF_CMPXCHG, kCounter,
+                          UpdateAtomically(BPF_CMPXCHG, kBucket,
                                            kDatagramOffset + (index << kWordShift), kEntry)})});
   }
-  return Join({program, SkipIf(BPF_REG_0, BPF_JEQ, 0,
-                               {Combine(BPF_MOV, BPF_REG_2, kEntry),
-                                Compute(BPF_AND, BPF_REG_2, (kOpenDatagramCount - 1) << kWordShift),
-                                Combine(BPF_ADD, BPF_REG_2, kCounter),
-                                StoreWord(BPF_REG_2, kDatagramOffset, kEntry)})});
+  return Join(
+      {program, SkipIf(BPF_REG_0, BPF_JEQ, 0,
+                       {Combine(BPF_MOV, BPF_REG_2, kEntry),
+                        Compute(BPF_AND, BPF_REG_2, (kDatagramBucketLength - 1) << kWordShift),
+                        Combine(BPF_ADD, BPF_REG_2, kBucket),
+                        StoreWord(BPF_REG_2, kDatagramOffset, kEntry)})});
 }
 
 // Gives a later fragment the class of its first. An entry is the hash of the addresses and the
@@ -169,14 +185,19 @@ Program FollowFirstFragment() {
                           Combine(BPF_OR, kKey, BPF_REG_0), Compute(BPF_LSH, kKey, kWordShift),
                           Compute(BPF_OR, kKey, kClassMask + 1), StoreVariable(kDatagramKey, kKey),
                           LoadVariable(kField, kFragmentField), Compute(BPF_MOV, kZero, 0)});
-  for (size_t index = 0; index < kOpenDatagramCount; ++index) {
+  program = Join({program, Combine(BPF_MOV, kBucket, kKey), Compute(BPF_RSH, kBucket, 32),
+                  Combine(BPF_ADD, kBucket, kKey), Compute32(BPF_MUL, kBucket, kHashFactor),
+                  Compute32(BPF_RSH, kBucket, 32 - std::countr_zero(kDatagramBucketCount)),
+                  Compute(BPF_MUL, kBucket, kDatagramBucketLength << kWordShift),
+                  Combine(BPF_ADD, kBucket, kCounter)});
+  for (size_t index = 0; index < kDatagramBucketLength; ++index) {
     const size_t offset = kDatagramOffset + (index << kWordShift);
     // A last fragment removes the entry, and a first one that of an abandoned datagram.
     program = Join(
-        {program, LoadWord(kEntry, kCounter, offset), Combine(BPF_XOR, kEntry, kKey),
+        {program, LoadWord(kEntry, kBucket, offset), Combine(BPF_XOR, kEntry, kKey),
          bpf::SkipIf64(kEntry, BPF_JGT, kClassMask,
                        {SkipIf(kField, BPF_JEQ, IP_MF, {Combine(BPF_MOV, kClass, kEntry)}),
-                        SkipIf(kField, BPF_JGT, IP_MF, {StoreWord(kCounter, offset, kZero)})})});
+                        SkipIf(kField, BPF_JGT, IP_MF, {StoreWord(kBucket, offset, kZero)})})});
   }
   return Join({program, SkipIfLaterFragment({AddDatagramClass()})});
 }
@@ -210,7 +231,7 @@ Program SelectFirstChoice(uint8_t target) {
 }
 
 // Sets kQueue to the shortest queue that is empty or has kClass. Keeps the registers 0 and 3.
-Program FindShortestQueue() {
+Program FindShortestQueue(const QueuePool& pool) {
   constexpr uint8_t kLeastCount = BPF_REG_4;
   // Register 2 has the index of the queue at `offset` from `base`.
   const auto compare_queue = [](uint8_t base, size_t offset, uint8_t comparison) {
@@ -224,36 +245,47 @@ Program FindShortestQueue() {
                                  {Combine(BPF_MOV, kLeastCount, BPF_REG_1),
                                   Combine(BPF_MOV, kQueue, BPF_REG_2)})});
   };
-  Program program =
-      Join({SelectClassQueue(kFirstHashedQueue), AddressQueue(BPF_REG_1, kQueue),
-            CountPendingFrames(kLeastCount, BPF_REG_1, 0), SelectFirstChoice(BPF_REG_2),
-            AddressQueue(BPF_REG_1, BPF_REG_2), compare_queue(BPF_REG_1, 0, BPF_JGT)});
-  for (size_t index = kFirstSharedQueue; index < kTapQueueCount; ++index) {
+  Program program = Join({SelectClassQueue(pool.first_class_queue), AddressQueue(BPF_REG_1, kQueue),
+                          CountPendingFrames(kLeastCount, BPF_REG_1, 0)});
+  if (!pool.is_tcp()) {
+    program = Join({program, SelectFirstChoice(BPF_REG_2), AddressQueue(BPF_REG_1, BPF_REG_2),
+                    compare_queue(BPF_REG_1, 0, BPF_JGT)});
+  }
+  for (size_t count = 0; count < pool.shared_count; ++count) {
+    const size_t index = pool.first_shared_queue + count;
     program = Join({program, Compute(BPF_MOV, BPF_REG_2, index),
                     compare_queue(kCounter, index << kWordShift, BPF_JGE)});
   }
   return program;
 }
 
-Program AddressGroup(uint8_t target) {
+Program AddressGroup(uint8_t target, const QueuePool& pool) {
   return Join({LoadVariable(target, kDestination), AddVariable(target, kProtocol),
                Compute32(BPF_MUL, target, kHashFactor), Compute32(BPF_RSH, target, kGroupShift),
+               Compute(BPF_ADD, target, pool.is_tcp() ? kFirstTcpGroup : 0),
                Compute(BPF_MUL, target, kTrafficClassCount), Combine(BPF_ADD, target, kClass),
                Compute(BPF_LSH, target, kWordShift), Combine(BPF_ADD, target, kCounter),
                Compute(BPF_ADD, target, kGroupOffset)});
 }
 
 // Adds the packet to its group, and sets kQueue to that group's.
-Program EnterGroup() {
+Program EnterGroup(const QueuePool& pool) {
   const Program move_group = SkipUnlessEmpty(
-      BPF_REG_1, {FindShortestQueue(), AddressQueue(BPF_REG_1, kQueue),
-                  StoreWord(BPF_REG_1, kQueueClassOffset, kClass), AddressGroup(BPF_REG_1),
-                  Compute(BPF_SUB, kQueue, kFirstHashedQueue), ChangeChoice(BPF_REG_1, kQueue)});
+      BPF_REG_1,
+      {FindShortestQueue(pool), AddressQueue(BPF_REG_1, kQueue),
+       StoreWord(BPF_REG_1, kQueueClassOffset, kClass), AddressGroup(BPF_REG_1, pool),
+       Compute(BPF_SUB, kQueue, pool.first_class_queue), ChangeChoice(BPF_REG_1, kQueue)});
   // OpenDatagrams expects the rest of a datagram in the queue of its first fragment.
-  return Join({AddressGroup(BPF_REG_1), SkipIfLaterFragment({move_group}),
+  return Join({AddressGroup(BPF_REG_1, pool), SkipIfLaterFragment({move_group}),
                EnterChoice(kQueue, BPF_REG_1),
                Compute(BPF_AND, kQueue, SteeringChoice::kChoiceMask),
-               Compute(BPF_ADD, kQueue, kFirstHashedQueue)});
+               Compute(BPF_ADD, kQueue, pool.first_class_queue)});
+}
+
+// Counts the packet in kQueue, and makes that the program's result.
+Program EnterQueue() {
+  return Join({AddressQueue(BPF_REG_1, kQueue), CountFrames(BPF_REG_1, kEnteredOffset),
+               Combine(BPF_MOV, BPF_REG_0, kQueue)});
 }
 
 // Without `classes`, all packets have the default class, and their groups do not move.
@@ -263,51 +295,64 @@ Program SelectPausableQueue(const HostAddresses& host, const ClassPlan* classes)
                          : Join({bpf::Classify(*classes, host.has_ipv6(), kClass), EnterFlowSlot(),
                                  SkipUnlessFragment({FollowFirstFragment()})});
   return Join(
-      {StoreVariables(), select_class, SelectClassQueue(kTcpQueue),
-       LoadVariable(BPF_REG_0, kProtocol),
+      {StoreVariables(), select_class, LoadVariable(BPF_REG_0, kProtocol),
+       SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_TCP,
+              {classes == nullptr ? SelectClassQueue(kTcpQueue) : EnterGroup(kTcpPool),
+               EnterQueue(), bpf::Exit()}),
+       Compute(BPF_MOV, kQueue, kIcmpQueue), Compute(BPF_MUL, BPF_REG_0, kTrafficClassCount),
+       Combine(BPF_ADD, BPF_REG_0, kClass),
        SkipIf(
-           BPF_REG_0, BPF_JEQ, IPPROTO_TCP,
-           {Compute(BPF_MOV, kQueue, kIcmpQueue), Compute(BPF_MUL, BPF_REG_0, kTrafficClassCount),
-            Combine(BPF_ADD, BPF_REG_0, kClass),
-            SkipIf(BPF_REG_0, BPF_JEQ, IPPROTO_ICMP * kTrafficClassCount + kDefaultClass,
-                   {SkipIf(BPF_REG_0, BPF_JEQ, IPPROTO_ICMPV6 * kTrafficClassCount + kDefaultClass,
-                           {classes == nullptr ? SelectFirstChoice(kQueue) : EnterGroup()})})})});
+           BPF_REG_0, BPF_JEQ, IPPROTO_ICMP * kTrafficClassCount + kDefaultClass,
+           {SkipIf(BPF_REG_0, BPF_JEQ, IPPROTO_ICMPV6 * kTrafficClassCount + kDefaultClass,
+                   {classes == nullptr ? SelectFirstChoice(kQueue) : EnterGroup(kHashedPool)})})});
 }
 
-Program SelectIpQueue(const HostAddresses& host, const ClassPlan* classes) {
-  // Sets register 0 to zero unless the packet was forwarded. A tunnel's packets have the host's
-  // address, whether or not it has forwarded their contents.
-  const Program check_forwarding =
-      Join({LoadVariable(BPF_REG_0, bpf::kSourceDifference),
-            SkipIf(BPF_REG_0, BPF_JEQ, 0,
-                   {LoadPacketField(BPF_REG_0, offsetof(__sk_buff, ingress_ifindex))})});
-  return Join({LoadVariable(BPF_REG_0, kProtocol), Compute(BPF_XOR, BPF_REG_0, IPPROTO_TCP),
-               SkipIf(BPF_REG_0, BPF_JEQ, 0, {check_forwarding}),
-               SkipIf(BPF_REG_0, BPF_JNE, 0, {SelectPausableQueue(host, classes)})});
+// Runs `body` if a queue that is not read slows down the packet's sender: TCP by its window, and
+// others by the send buffer of their socket. Forwarding detaches a packet from its socket, while a
+// bridge or tunnel keeps it. A guest's packet belongs to the socket of its own TAP device, which
+// has no family and a buffer of 2 GB.
+Program SkipUnlessPausable(const Program& body) {
+  return Join({LoadVariable(BPF_REG_0, kProtocol), SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_TCP, {body}),
+               LoadWord(BPF_REG_0, BPF_REG_6, offsetof(__sk_buff, sk)),
+               bpf::SkipIf64(BPF_REG_0, BPF_JEQ, 0,
+                             {LoadHalfWord(BPF_REG_0, BPF_REG_0, offsetof(bpf_sock, family)),
+                              SkipIf(BPF_REG_0, BPF_JEQ, AF_UNSPEC, {body})})});
+}
+
+// No jump crosses the classifier, which can be longer than the offset of a jump.
+FileDescriptor LoadProgram(const FileDescriptor& counter, const HostAddresses& host,
+                           const ClassPlan* classes) {
+  return bpf::LoadProgram(
+      BPF_PROG_TYPE_SOCKET_FILTER,
+      {bpf::LoadMapAddress(kCounter, counter),
+       CountFrames(kCounter, offsetof(FrameCounterValue, begun_count)),
+       Compute(BPF_MOV, kQueue, kUnpausedQueue),
+       bpf::SkipUnlessIpPacket(host, {SkipUnlessPausable(Compute(BPF_MOV, kQueue, kTcpQueue))}),
+       SkipIf(kQueue, BPF_JNE, kUnpausedQueue, {EnterQueue(), bpf::Exit()}),
+       SelectPausableQueue(host, classes), EnterQueue()});
 }
 
 }  // namespace
 
-FileDescriptor LoadSteeringProgram(const FileDescriptor& counter, const HostAddresses& host,
-                                   const ClassPlan& classes) {
-  const auto load_program = [&](const ClassPlan* used_classes) {
-    return bpf::LoadProgram(
-        BPF_PROG_TYPE_SOCKET_FILTER,
-        {bpf::LoadMapAddress(kCounter, counter),
-         CountFrames(kCounter, offsetof(FrameCounterValue, begun_count)),
-         Compute(BPF_MOV, kQueue, kUnpausedQueue),
-         bpf::SkipUnlessIpPacket(host, {SelectIpQueue(host, used_classes)}),
-         AddressQueue(BPF_REG_1, kQueue), CountFrames(BPF_REG_1, kEnteredOffset),
-         Combine(BPF_MOV, BPF_REG_0, kQueue)});
-  };
-  try {
-    return load_program(&classes);
-  } catch (const std::system_error& error) {
-    // Atomic operations with a result need Linux 5.12, or 5.18 on arm64.
-    FileDescriptor program = load_program(nullptr);
-    PrintWarning(std::string("the classes of a TAP host share its queues: ") + error.what());
-    return program;
-  }
+SteeringProgram LoadSteeringProgram(const FileDescriptor& counter, const HostAddresses& host,
+                                    const ClassPlan& classes) try {
+  return {LoadProgram(counter, host, &classes), HashSteeringProgram(host, classes)};
+} catch (const std::system_error& error) {
+  if (classes.rules.empty()) throw;
+  ClassPlan dscp_classes = classes;
+  dscp_classes.rules.clear();
+  SteeringProgram program = LoadSteeringProgram(counter, host, dscp_classes);
+  PrintWarning(std::string("a TAP host's queues follow the DSCP alone: ") + error.what());
+  return program;
+}
+
+SteeringProgram LoadFirstSteeringProgram(const FileDescriptor& counter, const HostAddresses& host,
+                                         const ClassPlan& classes) try {
+  return LoadSteeringProgram(counter, host, classes);
+} catch (const std::system_error& error) {
+  SteeringProgram program{LoadProgram(counter, host, nullptr), kStatelessSteeringHash};
+  PrintWarning(std::string("the classes of a TAP host share its queues: ") + error.what());
+  return program;
 }
 
 uint64_t HashSteeringProgram(const HostAddresses& host, const ClassPlan& classes) {
@@ -328,7 +373,8 @@ std::optional<size_t> GetFlowSlotIndex(Bytes frame) {
 std::optional<size_t> GetGroupIndex(Bytes frame) {
   const std::optional<PacketFields> fields = PacketFields::Read(frame);
   if (!fields) return std::nullopt;
-  return (fields->destination + fields->protocol) * kHashFactor >> kGroupShift;
+  return ((fields->destination + fields->protocol) * kHashFactor >> kGroupShift) +
+         (fields->protocol == IPPROTO_TCP ? kFirstTcpGroup : 0);
 }
 
 }  // namespace suvi

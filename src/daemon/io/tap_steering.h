@@ -17,9 +17,24 @@
 
 namespace suvi {
 
-// For TUNSETSTEERINGEBPF. It also counts the entered frames. Throws std::system_error.
-FileDescriptor LoadSteeringProgram(const FileDescriptor& counter, const HostAddresses& host,
-                                   const ClassPlan& classes);
+struct SteeringProgram {
+  // For TUNSETSTEERINGEBPF. It also counts the entered frames.
+  FileDescriptor descriptor;
+  // HashSteeringProgram of the classes that it applies, or kStatelessSteeringHash.
+  uint64_t hash = 0;
+};
+
+// Of the only program that cannot replace another or be replaced, because it counts no choices.
+inline constexpr uint64_t kStatelessSteeringHash = 1;
+
+// Omits the rules of `classes`, after a warning, if the kernel refuses them. Both throw
+// std::system_error.
+SteeringProgram LoadSteeringProgram(const FileDescriptor& counter, const HostAddresses& host,
+                                    const ClassPlan& classes);
+// For a new device. If the kernel lacks the atomic operations of Linux 5.12, or 5.18 on arm64, the
+// result gives all packets the default class and a fixed queue.
+SteeringProgram LoadFirstSteeringProgram(const FileDescriptor& counter, const HostAddresses& host,
+                                         const ClassPlan& classes);
 // Differs for arguments that give different programs.
 uint64_t HashSteeringProgram(const HostAddresses& host, const ClassPlan& classes);
 

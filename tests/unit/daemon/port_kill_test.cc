@@ -570,7 +570,8 @@ TEST_F(PortKillTest, StreamPortReturnsEachPacketOfItsRunsOnce) {
 TEST_F(PortKillTest, AlteredTapInputIsDiscardedAndCounted) {
   Frame buffer = BuildFrame({.payload_size = 3000});
   TapInputQueue(kTapLimits, {}, storage_).Push(MakeGsoHeader(1000), buffer, {});
-  AlterFile(100);
+  // The slots follow the space for one read.
+  AlterFile(kMaxFrameSize + 200);
   EXPECT_TRUE(TapInputQueue(kTapLimits, {}, storage_).empty());
   EXPECT_EQ(GetLostCount(), 3);
 }

@@ -173,7 +173,11 @@ TEST(TapHostPortTest, WithoutBackpressureAQueueIsThrottledUntilItsBacklogHasLeft
       }
       return false;
     };
-    ASSERT_TRUE(wait_for_buckets("64Mbit", kTapQueueCount - kIcmpQueue, /*takes_frames=*/true));
+    ASSERT_TRUE(
+        wait_for_buckets("64Mbit", kFirstSharedTcpQueue - kIcmpQueue, /*takes_frames=*/true));
+    // The port restores the neighbor entries last.
+    // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
+    while (std::system("ip neighbor | grep -q PERMANENT") != 0) test_port.RunBatch();
     const FileDescriptor sender = OpenSocket(AF_INET);
     const int buffer_size = 8 << 20;
     setsockopt(sender.get(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer_size, sizeof buffer_size);
@@ -184,7 +188,8 @@ TEST(TapHostPortTest, WithoutBackpressureAQueueIsThrottledUntilItsBacklogHasLeft
              reinterpret_cast<const sockaddr*>(&gateway), sizeof gateway);
     }
     EXPECT_TRUE(wait_for_buckets("1Mbit", 1, /*takes_frames=*/false));
-    EXPECT_TRUE(wait_for_buckets("64Mbit", kTapQueueCount - kIcmpQueue, /*takes_frames=*/true));
+    EXPECT_TRUE(
+        wait_for_buckets("64Mbit", kFirstSharedTcpQueue - kIcmpQueue, /*takes_frames=*/true));
   });
 }
 

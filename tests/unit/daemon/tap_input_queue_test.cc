@@ -16,11 +16,8 @@ using testing::ElementsAre;
 
 class TapInputQueueTest : public testing::Test {
  protected:
-  static constexpr TapInputQueue::Limits kLimits{.capacity = 200'000,
-                                                 .quantum = 1066,
-                                                 .max_frame_size = 1514,
-                                                 .target = 5ms,
-                                                 .timeout = 1000ms};
+  static constexpr TapInputQueue::Limits kLimits{
+      .capacity = 200'000, .quantum = 1066, .max_frame_size = 1514, .target = 5ms};
 
   void Push(const TestSegment& segment, const VirtioHeader& header = {}) {
     Frame buffer = BuildFrame(segment);
@@ -367,11 +364,10 @@ class BusyLink {
   TimePoint now_;
   std::vector<uint16_t> ids_;
   TestStorage storage_;
-  TapInputQueue queue_{
-      {.capacity = 2'000'000, .quantum = 1066, .max_frame_size = 1514, .timeout = 500ms},
-      [](const FlowKey&, TrafficClass) { return true; },
-      storage_.Get(),
-      [](const FlowKey& flow) -> size_t { return flow.destination.ipv4(); }};
+  TapInputQueue queue_{{.capacity = 2'000'000, .quantum = 1066, .max_frame_size = 1514},
+                       [](const FlowKey&, TrafficClass) { return true; },
+                       storage_.Get(),
+                       [](const FlowKey& flow) -> size_t { return flow.destination.ipv4(); }};
 };
 
 TEST(TapFragmentTest, DatagramsOutlastTheStartOfManyTcpFlows) {
@@ -498,11 +494,8 @@ class TapFragmentQueueTest : public testing::Test {
 
   void RestartQueue() {
     queue_.emplace(
-        TapInputQueue::Limits{.capacity = 200'000,
-                              .quantum = 1066,
-                              .max_frame_size = 1514,
-                              .target = 5ms,
-                              .timeout = 1000ms},
+        TapInputQueue::Limits{
+            .capacity = 200'000, .quantum = 1066, .max_frame_size = 1514, .target = 5ms},
         [](const FlowKey&, TrafficClass) { return true; }, storage_.Get(),
         [](const FlowKey& flow) -> size_t { return flow.destination.ipv4(); });
   }
@@ -594,23 +587,68 @@ TEST_F(TapInputQueueTest, ArpHasPriorityAmongAnyNumberOfFlows) {
   }
 }
 
-TEST_F(TapInputQueueTest, FramesOfAPausableQueueAreDroppedNeitherForSpaceNorForTime) {
+TEST_F(TapInputQueueTest, FramesOfAPausableQueueAreNotDroppedForSpace) {
   const Frame datagram = BuildFrame({.id = 500, .protocol = IPPROTO_UDP});
   for (int index = 0; index < 300; ++index) queue_.Push({}, datagram, now_, kFirstHashedQueue);
   for (uint16_t port = 2; port < 302; ++port) Push({.port = port});
   EXPECT_GT(drop_count_.Get(), 0);
-  now_ += 10 * kLimits.timeout;
-  EXPECT_EQ(PopIds(), std::vector<uint16_t>(300, 500));
-  EXPECT_EQ(drop_count_.Get(), 300);
+  const std::vector<uint16_t> ids = PopIds();
+  EXPECT_EQ(std::ranges::count(ids, 500), 300);
+  EXPECT_EQ(ids.size() + drop_count_.Get(), 600);
 }
 
-TEST_F(TapInputQueueTest, StallOfTheSwitchDoesNotCountTowardTheTimeout) {
+TEST_F(TapInputQueueTest, NoFrameIsDroppedForItsAge) {
   for (const uint16_t id : {1, 2}) Push({.id = id, .protocol = IPPROTO_UDP});
-  now_ += 500ms + 900ms;
-  queue_.HandleStall(900ms);
-  EXPECT_THAT(PopIds(1), ElementsAre(1));
-  now_ += 501ms;
-  EXPECT_THAT(PopIds(), testing::IsEmpty());
+  now_ += std::chrono::hours(1);
+  EXPECT_THAT(PopIds(), ElementsAre(1, 2));
+}
+
+// As in a tunnel, whose flow has both forwarded packets and the host's own.
+TEST_F(TapInputQueueTest, OverflowSparesThePausableFramesOfTheLargestFlow) {
+  for (int index = 0; index < 500; ++index) {
+    Push({.protocol = IPPROTO_UDP});
+    if (index % 10 != 0) continue;
+    queue_.Push({}, BuildFrame({.id = 500, .protocol = IPPROTO_UDP}), now_, kFirstHashedQueue);
+  }
+  EXPECT_GT(drop_count_.Get(), 0);
+  EXPECT_EQ(std::ranges::count(PopIds(), 500), 50);
+}
+
+TEST_F(TapInputQueueTest, FloodOfSmallFramesBesideAPausedQueueDisplacesNoOtherFlow) {
+  const Frame own_frame = BuildFrame({.port = 2, .id = 2, .protocol = IPPROTO_UDP});
+  for (int index = 0; index < 50; ++index) queue_.Push({}, own_frame, now_, kFirstHashedQueue);
+  for (int index = 0; index < 3000; ++index) {
+    Push({.payload_size = 1, .type_of_service = 8 << 2, .protocol = IPPROTO_UDP});
+    if (index % 100 == 0) Push({.port = 3, .id = 3, .payload_size = 1, .type_of_service = 46 << 2});
+  }
+  EXPECT_FALSE(queue_.MustYieldSpace(kFirstHashedQueue));
+  const std::vector<uint16_t> ids = PopIds();
+  EXPECT_EQ(std::ranges::count(ids, 2), 50);
+  EXPECT_EQ(std::ranges::count(ids, 3), 30);
+}
+
+TEST_F(TapInputQueueTest, ReadWithMoreFramesThanSlotsOutlastsOtherReadsAndTheProcess) {
+  constexpr uint16_t kFrameCount = 3000;
+  const VirtioHeader header = MakeGsoHeader(20);
+  std::memcpy(queue_.BeginRead(kTcpQueue).header.data(), &header, sizeof header);
+  queue_.Push(header, BuildFrame({.payload_size = 20 * kFrameCount}), now_, kTcpQueue);
+  ASSERT_TRUE(queue_.has_kept_read());
+  EXPECT_TRUE(queue_.HasFrameBefore(queue_.GetEndSerial()));
+  EXPECT_EQ(PopIds(100).size(), 100);
+  storage_.Get().commits.BeginRead();
+  storage_.Get().commits.read_buffer.fill(0);
+  uint16_t next_id = 100;
+  while (next_id < kFrameCount) {
+    TapInputQueue successor(
+        kLimits, [](const FlowKey&, TrafficClass) { return true; }, storage_.Get());
+    for (int count = 0; count < 100; ++count) {
+      ASSERT_TRUE(successor.HasAcceptedFlow());
+      const Bytes frame = successor.Pop(now_).value();
+      ASSERT_EQ(LoadInteger<uint16_t>(&frame[kEthernetHeaderSize + kIpv4IdOffset]), next_id++);
+      storage_.CountFrame();
+    }
+  }
+  EXPECT_EQ(storage_.Get().counters.refused.GetTotal(), 0);
 }
 
 TEST_F(TapInputQueueTest, FlowsOfABlockedDestinationAddNoWork) {
@@ -724,7 +762,7 @@ TEST_F(TapInputQueueTest, ServesMoreFlowsThanHavePriority) {
   EXPECT_THAT(PopIds(), ElementsAre(1));
 }
 
-TEST_F(TapInputQueueTest, DelayMarksEcnCapableFramesAndDropsOnlyOtherTcp) {
+TEST_F(TapInputQueueTest, DelayMarksEcnCapableFramesAndDropsNone) {
   ServeSlowly({.protocol = IPPROTO_UDP});
   ServeSlowly({}, /*is_rejected=*/false);
   ServeSlowly({.payload_size = 0});
@@ -733,19 +771,14 @@ TEST_F(TapInputQueueTest, DelayMarksEcnCapableFramesAndDropsOnlyOtherTcp) {
   ServeSlowly({.type_of_service = 2});
   // The wait exceeds the target from 6 ms on, so CoDel acts at 31, 56, 74 and 89 ms.
   EXPECT_EQ(marked_count_, 4);
-  EXPECT_EQ(drop_count_.Get(), 0);
   ServeSlowly({});
-  EXPECT_EQ(drop_count_.Get(), 4);
+  EXPECT_EQ(drop_count_.Get(), 0);
 }
 
-TEST_F(TapInputQueueTest, CountsFramesThatReachTheTimeoutOrLoseTheirFile) {
-  Push({.protocol = IPPROTO_UDP});
-  now_ += kLimits.timeout + 1ms;
-  EXPECT_THAT(PopIds(), testing::IsEmpty());
+TEST_F(TapInputQueueTest, CountsFramesThatLoseTheirFile) {
   Push({.payload_size = 3000}, MakeGsoHeader(1000));
   std::filesystem::remove(storage_.Get().input_path);
   EXPECT_TRUE(TapInputQueue(kLimits, {}, storage_.Get()).empty());
-  EXPECT_EQ(drop_count_.Get(), 1);
   EXPECT_EQ(storage_.Get().counters.refused[RefusalReason::kInputLost].Get(), 3);
 }
 

@@ -64,7 +64,7 @@ class TapQueueReaderTest : public testing::Test {
   TestStorage storage_;
   std::optional<uint8_t> rejected_protocol_;
   TapInputQueue input_{
-      {.capacity = 2'000'000, .quantum = kFrameSize, .max_frame_size = 1514, .timeout = 1000ms},
+      {.capacity = 2'000'000, .quantum = kFrameSize, .max_frame_size = 1514},
       [this](const FlowKey& flow, TrafficClass) { return flow.protocol != rejected_protocol_; },
       storage_.Get(),
       [](const FlowKey& flow) -> size_t { return flow.protocol == IPPROTO_UDP ? 1 : 0; }};

@@ -43,18 +43,16 @@ class TapSteeringTest : public testing::Test {
   }
 
   void LoadProgram(const ClassPlan& classes, uint64_t port_prefix = 0) {
-    program_ = LoadSteeringProgram(counter_, {kHostAddress, port_prefix}, classes);
+    program_ = LoadSteeringProgram(counter_, {kHostAddress, port_prefix}, classes).descriptor;
   }
 
-  size_t SelectQueue(Frame frame, bool is_forwarded = false) {
-    // The kernel removes one Ethernet header.
+  size_t SelectQueue(Frame frame, bool has_socket = true) {
+    // The kernel removes one Ethernet header, whose type gives the packet's socket its family.
     frame.insert(frame.begin(), kEthernetHeaderSize, 0);
-    const __sk_buff context{.ingress_ifindex = is_forwarded ? 1U : 0U};
+    if (has_socket) StoreInteger<uint16_t>(&frame[kEthernetHeaderSize - 2], kIpv4EtherType);
     bpf_test_run_opts options{.sz = sizeof options,
                               .data_in = frame.data(),
-                              .data_size_in = static_cast<uint32_t>(frame.size()),
-                              .ctx_in = &context,
-                              .ctx_size_in = sizeof context};
+                              .data_size_in = static_cast<uint32_t>(frame.size())};
     EXPECT_EQ(bpf_prog_test_run_opts(program_.get(), &options), 0);
     return options.retval;
   }
@@ -155,14 +153,48 @@ TEST_F(TapSteeringTest, LargestIpv6PlanIsLoaded) {
             kTcpQueue + GetQueueOffset(kBulkClass));
 }
 
-TEST_F(TapSteeringTest, OnlyAHostsOwnIpv6PacketsArePaused) {
+TEST_F(TapSteeringTest, RulesBeyondTheOffsetOfAJumpKeepTheQueuesOfWaitingFlows) {
+  const Frame frame = BuildUdpFrame(1, {.type_of_service = kBulkService});
+  const size_t queue_index = SelectQueue(frame);
+  ClassRule rule{.traffic_class = kTrainingClass};
+  for (uint32_t index = 0; index < ClassPlan::kMaxRangeCount; ++index) {
+    const uint64_t high = Ipv6Frame().destination.high + 4 * index;
+    rule.addresses.push_back(
+        {IpAddress::FromHalves(high - 1, 1), IpAddress::FromHalves(high + 1, (1UL << 32) + 1)});
+  }
+  const ClassPlan classes{.rules = {rule}};
+  const HostAddresses host{kHostAddress, Ipv6Frame().source.high};
+  ASSERT_GT(bpf::Classify(classes, /*has_ipv6=*/true, BPF_REG_8).size(), INT16_MAX);
+  SteeringProgram program = LoadSteeringProgram(counter_, host, classes);
+  program_ = std::move(program.descriptor);
+  EXPECT_EQ(SelectQueue(frame), queue_index);
+  // A verifier may refuse the rules, and the hash says so.
+  const bool has_rules = program.hash == HashSteeringProgram(host, classes);
+  EXPECT_EQ(SelectQueue(Ipv6Frame{.protocol = IPPROTO_TCP}.Build()),
+            kTcpQueue + GetQueueOffset(has_rules ? kTrainingClass : kDefaultClass));
+}
+
+TEST_F(TapSteeringTest, TcpForAnotherDestinationTakesAnotherQueue) {
+  std::set<size_t> queue_indexes;
+  for (Ipv4Address destination = 1; destination <= 1 + kSharedTcpQueueCount; ++destination) {
+    Frame frame = BuildFrame({});
+    StoreInteger<uint32_t>(&frame[kEthernetHeaderSize + 16], destination);
+    const size_t queue_index = SelectQueue(frame);
+    EXPECT_TRUE(IsTcpQueue(queue_index));
+    EXPECT_TRUE(queue_indexes.insert(queue_index).second);
+    EXPECT_EQ(SelectQueue(frame, /*has_socket=*/false), queue_index);
+  }
+}
+
+TEST_F(TapSteeringTest, OnlyPacketsWithASocketArePaused) {
+  Frame frame = BuildUdpFrame(1, {});
+  StoreInteger<uint32_t>(&frame[kEthernetHeaderSize + 12], kHostAddress);
+  EXPECT_GE(SelectQueue(frame), kFirstHashedQueue);
+  EXPECT_EQ(SelectQueue(frame, /*has_socket=*/false), kUnpausedQueue);
   EXPECT_EQ(SelectQueue(Ipv6Frame().Build()), kUnpausedQueue);
   LoadProgram({}, Ipv6Frame().source.high);
-  EXPECT_GE(SelectQueue(Ipv6Frame().Build(), /*is_forwarded=*/true), kFirstHashedQueue);
-  const Frame frame =
-      Ipv6Frame{.source = IpAddress::FromHalves(Ipv6Frame().source.high, 3)}.Build();
-  EXPECT_GE(SelectQueue(frame), kFirstHashedQueue);
-  EXPECT_EQ(SelectQueue(frame, /*is_forwarded=*/true), kUnpausedQueue);
+  EXPECT_GE(SelectQueue(Ipv6Frame().Build()), kFirstHashedQueue);
+  EXPECT_EQ(SelectQueue(Ipv6Frame().Build(), /*has_socket=*/false), kUnpausedQueue);
   for (int type = 128; type < 140; ++type) {
     const Ipv6Frame fields{.protocol = IPPROTO_ICMPV6, .payload = {static_cast<uint8_t>(type)}};
     EXPECT_EQ(SelectQueue(fields.Build()),
@@ -208,12 +240,18 @@ TEST_F(TapSteeringTest, LaterIpv6FragmentsFollowTheirFirst) {
 }
 
 TEST_F(TapSteeringTest, LaterFragmentsFollowTheirFirstAcrossNewRules) {
-  const size_t queue_index = SelectQueue(BuildUdpFrame(1, {.id = 7, .fragment_field = 0x2000}));
+  constexpr uint16_t kDatagramCount = 2000;
+  const size_t queue_index = SelectQueue(BuildUdpFrame(1, {}));
+  for (uint16_t id = 0; id < kDatagramCount; ++id) {
+    SelectQueue(BuildUdpFrame(1, {.id = id, .fragment_field = 0x2000}));
+  }
   ClassPlan classes;
   classes.dscp_classes[0] = kBulkClass;
   LoadProgram(classes);
   for (const uint16_t field : {0x2001, 2}) {
-    EXPECT_EQ(SelectQueue(BuildUdpFrame(1, {.id = 7, .fragment_field = field})), queue_index);
+    for (uint16_t id = 0; id < kDatagramCount; ++id) {
+      ASSERT_EQ(SelectQueue(BuildUdpFrame(1, {.id = id, .fragment_field = field})), queue_index);
+    }
   }
 }
 
@@ -227,7 +265,7 @@ TEST_F(TapSteeringTest, NoClassSharesAQueueWithTheBacklogsOfAnother) {
       EXPECT_EQ(queue_services.try_emplace(queue_index, service).first->second, service);
     }
   }
-  EXPECT_EQ(queue_services.size(), kTapQueueCount - kFirstHashedQueue);
+  EXPECT_EQ(queue_services.size(), kFirstSharedTcpQueue - kFirstHashedQueue);
 }
 
 TEST_F(TapSteeringTest, FlowChangesItsQueueOnceItsLostFramesAreSettled) {
@@ -281,7 +319,7 @@ TEST_F(TapSteeringTest, FlowsThatChangeTheirClassesAndSendFragmentsStayInOrder) 
     queues.at(selected_index).push_back({flow.unsent_frames.front(), &flow, flow.sent_count++});
     flow.unsent_frames.pop_front();
     for (int count = 0; count < 8; ++count) {
-      const size_t queue_index = random_.DrawBelow(kTapQueueCount);
+      const size_t queue_index = random_.DrawBelow(kFirstSharedTcpQueue);
       if (queues[queue_index].empty()) continue;
       const QueuedFrame& next = queues[queue_index].front();
       ASSERT_EQ(next.position, next.flow->read_count++) << step;

@@ -1,0 +1,98 @@
+"""Senders of one TAP host that exceed its link lose nothing, and stop no other destination."""
+
+import contextlib
+import socket
+import subprocess
+
+import pytest
+
+from graph_fabric import SWITCHES, start_graph, write_graph
+from harness import SUVI
+from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, run_ip
+from namespace_sockets import open_socket, open_udp_socket, receive_numbers, send_numbers
+from tap_faults import add_routed_container, assert_no_loss_is_counted, read_qdiscs
+
+pytestmark = REQUIRES_ROOT
+
+USER_NAMESPACE_SCRIPT = """
+set -e
+mount -t tmpfs tmpfs /run && ip link set lo up
+trap '"$0" down' EXIT
+"$0" up "$1" && "$0" netns add 0 1
+"$0" netns exec 0 ping -c1 -W30 198.18.1.2
+"""
+
+
+def connect_tcp(stack: contextlib.ExitStack, source: str, destination: str,
+                address: str) -> tuple[socket.socket, socket.socket]:
+    with open_socket(destination, socket.SOCK_STREAM) as listener:
+        listener.bind((address, 0))
+        listener.listen()
+        client = stack.enter_context(open_socket(source, socket.SOCK_STREAM))
+        client.connect(listener.getsockname())
+        return client, stack.enter_context(listener.accept()[0])
+
+
+def test_queue_holds_send_buffers_of_over_65536_packets(make_fabric) -> None:
+    count = 80_000
+    fabric = start_graph(make_fabric(), defaults={"link_rate": "1Gbit"})
+    _, address = add_namespaces(fabric, 0, 1)
+    with (open_socket(get_namespace(fabric, 0)) as sender,
+          open_udp_socket(get_namespace(fabric, 1)) as receiver):
+        fabric.run("fault", "pause", "tor-0")
+        send_numbers(sender, address, range(count), size=4)
+        fabric.run("fault", "resume", "tor-0")
+        assert receive_numbers(receiver, count) == list(range(count))
+    assert_no_loss_is_counted(fabric)
+
+
+def test_forwarded_flood_in_a_tunnel_loses_only_its_own_packets(make_fabric) -> None:
+    fabric = start_graph(make_fabric(), defaults={"link_rate": "50Mbit"})
+    addresses = add_namespaces(fabric, 0, 1)
+    namespaces = [get_namespace(fabric, host) for host in (0, 1)]
+    for host, namespace in enumerate(namespaces):
+        # All packets of the tunnel have the same ports, and so are one flow.
+        run_ip(namespace, f"link add tunnel up type vxlan id 1 remote {addresses[1 - host]} "
+               "dstport 4789 srcport 1000 1001", f"link set tunnel address 02:00:00:00:00:0{host}",
+               f"address add 10.9.0.{1 + host}/24 dev tunnel",
+               f"neighbor add 10.9.0.{2 - host} lladdr 02:00:00:00:00:0{1 - host} dev tunnel")
+    with (add_routed_container(namespaces[0]) as container, open_socket(container) as flooder,
+          open_socket(namespaces[0]) as sender,
+          open_udp_socket(namespaces[1], "10.9.0.2") as receiver):
+        fabric.run("fault", "pause", "tor-0")
+        for number in range(100):
+            for _ in range(200):
+                flooder.sendto(bytes(1300), ("10.9.0.2", 9))
+            send_numbers(sender, "10.9.0.2", [number], size=4)
+        assert read_qdiscs(namespaces[0])["root"]["qlen"] <= 4096 + 100
+        fabric.run("fault", "resume", "tor-0")
+        assert receive_numbers(receiver, 100) == list(range(100))
+
+
+def test_tcp_backlog_for_a_slow_destination_stops_no_other_tcp(make_fabric) -> None:
+    fabric = start_graph(make_fabric(), switches=SWITCHES | {"tor-0": 2},
+                         defaults={"link_rate": "1Mbit", "host_link_rate": "100Mbit"},
+                         settings={"ingress_buffer": "16"})
+    _, near_address, far_address = add_namespaces(fabric, 0, 1, 2)
+    namespace = get_namespace(fabric, 0)
+    with contextlib.ExitStack() as stack:
+        client, server = connect_tcp(stack, namespace, get_namespace(fabric, 1), near_address)
+        # These stand for the initial windows of 2,000 connections. The uplinks need 2 minutes.
+        sender = stack.enter_context(open_socket(namespace, socket.SOCK_RAW, socket.IPPROTO_TCP))
+        for index in range(20_000):
+            sender.sendto((index // 10).to_bytes(2, "big") + bytes(1400), (far_address, 0))
+        for _ in range(10):
+            client.sendall(b"x")
+            assert server.recv(1) == b"x"
+        assert read_qdiscs(namespace)["root"]["qlen"] > 0
+    assert_no_loss_is_counted(fabric)
+
+
+def test_tap_port_works_in_a_user_namespace(make_fabric) -> None:
+    command = ["unshare", "--user", "--map-root-user", "--net", "--mount"]
+    if subprocess.run([*command, "true"], capture_output=True).returncode != 0:
+        pytest.skip("no user namespace can be created")
+    fabric = make_fabric()
+    write_graph(fabric)
+    subprocess.run([*command, "sh", "-c", USER_NAMESPACE_SCRIPT, SUVI, fabric.topology],
+                   env=fabric.environment, check=True, timeout=120)
