@@ -189,6 +189,11 @@ TEST_F(SummaryTest, DamagedOrNewerEvidenceIsRefused) {
   for (const auto& [pointer, value] : std::vector<std::pair<std::string, nlohmann::json>>{
            {"/format_version", kResultFormatVersion + 1},
            {"/fabric/switches/0", 999},
+           {"/topology/switches/0/links/0", 65535},
+           {"/topology/links/0/switches/1", 999},
+           {"/topology/links/0/ports/0", 99},
+           {"/topology/addresses/first_hosts/1", 999},
+           {"/topology/addresses/host_indexes", {0, 1, 2, 3, 4, 5, 6, 6}},
            {"/fabric/link_load/bin_periods", 0},
            {"/fabric/faults/0/fault/action", "cut"},
            {"/hosts/packets/sent", "many"}}) {
