@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "core/config/values.h"
 #include "management/launch/host_namespace.h"
 #include "management/topology/name_index.h"
 #include "management/topology/servers.h"
@@ -29,11 +30,25 @@ void KeepNamedHosts(const Topology& topology, std::span<const std::string> names
   throw CniError(CniErrorCode::kInvalidConfiguration, error.what());
 }
 
+// Any address of a port's IPv6 prefix names that port, but a container gets only one of them.
+void RequireDefaultAddress(const AddressPlan& plan, const std::string& text) {
+  if (text.find(':') == std::string::npos) return;
+  const IpAddress address = ParseIpAddress(text);
+  const std::optional<HostLocation> host = plan.FindHost(address);
+  if (!host || address.is_ipv4() || address == plan.GetIpv6HostAddress(*host)) return;
+  throw CniError(CniErrorCode::kInvalidConfiguration,
+                 fmt::format("the requested address is {}, but a container on that port gets {}",
+                             text, FormatIpAddress(plan.GetIpv6HostAddress(*host))));
+}
+
 std::vector<HostIndex> ListCandidates(const Fabric& fabric, const CniRequest& request) {
   std::vector<HostIndex> hosts = fabric.ListLocalHosts();
   if (!request.pool.empty()) KeepNamedHosts(fabric.topology(), request.pool, hosts);
   for (const std::string& name : request.requested_hosts) {
     KeepNamedHosts(fabric.topology(), {&name, 1}, hosts);
+  }
+  for (const std::string& address : request.requested_addresses) {
+    RequireDefaultAddress(fabric.topology().addresses, address);
   }
   if (!hosts.empty()) return hosts;
   throw CniError(

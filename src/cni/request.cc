@@ -94,16 +94,21 @@ void ReadPortChoice(const Json& config, const std::string& arguments, CniRequest
   if (request.pool.empty() && config.contains("hosts")) {
     throw CniError(CniErrorCode::kInvalidConfiguration, "hosts must list a host or a server");
   }
-  const Json runtime_config = GetField(config, "runtimeConfig", Json::value_t::object);
-  for (const Json& address : GetField(runtime_config, "ips", Json::value_t::array)) {
+  const auto add_address = [&](const Json& address) {
     request.requested_hosts.push_back(ParseHostName(address));
+    request.requested_addresses.push_back(request.requested_hosts.back());
+  };
+  const Json config_arguments = GetField(config, "args", Json::value_t::object);
+  for (const Json& section : {GetField(config, "runtimeConfig", Json::value_t::object),
+                              GetField(config_arguments, "cni", Json::value_t::object)}) {
+    for (const Json& address : GetField(section, "ips", Json::value_t::array)) add_address(address);
   }
   for (const auto argument : absl::StrSplit(arguments, ';')) {
     const std::pair<std::string, std::string> entry =
         absl::StrSplit(argument, absl::MaxSplits('=', 1));
-    if (entry.first == "IP" || entry.first == "SUVI_HOST") {
-      request.requested_hosts.push_back(ParseHostName(entry.second));
-    }
+    if (entry.first == "SUVI_HOST") request.requested_hosts.push_back(ParseHostName(entry.second));
+    if (entry.first != "IP") continue;
+    for (const auto address : absl::StrSplit(entry.second, ',')) add_address(std::string(address));
   }
 }
 

@@ -59,6 +59,8 @@ struct CniRequest {
   std::vector<std::string> pool;
   // Each names a host or server that the port must be, or belong to.
   std::vector<std::string> requested_hosts;
+  // The container must get each of these, apart from one that is a host's name.
+  std::vector<std::string> requested_addresses;
   // Both are objects, or null.
   nlohmann::json previous_result;
   nlohmann::json dns;

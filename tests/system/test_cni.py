@@ -5,11 +5,13 @@ import json
 import os
 import shutil
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
+from graph_fabric import apply_graph, start_graph
 from harness import SUVI, TIMEOUT_S
 from namespace_hosts import REQUIRES_ROOT, add_namespaces, create_namespace, ping, run_ip
 
@@ -253,3 +255,60 @@ def test_killed_call_leaks_no_port(fabric, make_container, command, system_call)
             break
     assert status == 0 and call_number > 1
     fabric.connect_host(0)
+
+
+@REQUIRES_ROOT
+@pytest.mark.parametrize("is_mounted_by_runtime", [False, True])
+def test_runtime_in_a_slave_mount_namespace_gets_a_working_port(fabric, make_container,
+                                                                is_mounted_by_runtime):
+    add_namespaces(fabric, 7)
+    container = make_container(fabric)
+    with subprocess.Popen(["unshare", "--mount", "--propagation=slave", "sh", "-c", "echo; cat"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as runtime:
+        runtime.stdout.readline()
+        prefix = ["nsenter", f"--target={runtime.pid}", "--mount"]
+        if is_mounted_by_runtime:
+            path = fabric.directory / "netns"
+            path.touch()
+            subprocess.run([*prefix, "unshare", f"--net={path}", "true"], check=True)
+            container.variables["netns"] = str(path)
+        # The plugin's parent stays in the runtime's mount namespace.
+        with subprocess.Popen([*prefix, "sh", "-c", f'echo "$0" | {PLUGIN}; echo $?; cat',
+                               json.dumps(container.config)], text=True, stdin=subprocess.PIPE,
+                              stdout=subprocess.PIPE, env=os.environ | {"CNI_COMMAND": "ADD"} | {
+                                  f"CNI_{name.upper()}": value
+                                  for name, value in container.variables.items()}) as parent:
+            assert next(line for line in parent.stdout if line[0].isdigit()) == "0\n"
+            # The ToR checks once a second whether the namespace has ended.
+            time.sleep(2.5)
+            ping(fabric, 7, "198.18.0.2")
+        container.run("DEL", prefix=prefix)
+        assert "net0" not in subprocess.check_output(
+            [*prefix, "nsenter", f"--net={container.variables['netns']}", "ip", "link"], text=True)
+    assert list_used_hosts(fabric) == [7] and not os.path.exists(
+        f"/run/netns/suvi{fabric.base_port}-h0")
+
+
+@REQUIRES_ROOT
+def test_container_gets_the_requested_address_or_none(start_fabric, make_container):
+    container = make_container(start_fabric(network6="fd00:5::/48"))
+    assert container.get_error_code("ADD", {"runtimeConfig": {"ips": ["fd00:5:0:1::77/64"]}}) == 7
+    assert container.get_error_code("ADD", args="IP=198.18.0.3,fd00:5:0:1::77") == 7
+    result = container.run("ADD", {"args": {"cni": {"ips": ["198.18.1.3"]}}})
+    assert result["ips"][0]["address"] == "198.18.1.3/24"
+
+
+@REQUIRES_ROOT
+def test_routes_that_a_later_plugin_moves_to_another_table_stay_there(make_fabric, make_container):
+    fabric = start_graph(make_fabric())
+    container = make_container(fabric)
+    result = container.run("ADD")
+    # As the plugin sbr does.
+    routes = sorted(run_ip(container.namespace, "route").splitlines(), key=lambda row: "via" in row)
+    run_ip(container.namespace, "rule add from 198.18.0.2 table 100",
+           *(f"route add {route} table 100" for route in routes), "route flush table main")
+    container.run("CHECK", {"prevResult": result})
+    assert "warning" not in apply_graph(
+        fabric, hosts=[{"host": 1, "prefixes": ["10.1.0.0/16"]}]).stderr
+    assert "10.1.0.0/16" in run_ip(container.namespace, "route show table 100")
+    assert run_ip(container.namespace, "route") == ""

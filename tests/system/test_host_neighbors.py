@@ -77,3 +77,13 @@ def test_datagrams_wait_for_a_paused_tor_without_neighbor_entries(fabric: Fabric
         send_numbers(sender, address, range(300))
         fabric.run("fault", "resume", "tor-0-0")
         wait_until(lambda: fabric.get_totals()["delivered"] >= 300)
+
+
+def test_add_restores_ecn_on_the_route_of_the_rack(fabric: Fabric) -> None:
+    add_namespaces(fabric, 0)
+    namespace = get_namespace(fabric, 0)
+    routes = run_ip(namespace, "route")
+    run_ip(namespace, "link set dev eth0 down", "link set dev eth0 up")
+    add_namespaces(fabric, 0)
+    assert run_ip(namespace, "route") == routes
+    assert all("features ecn" in route for route in routes.splitlines())

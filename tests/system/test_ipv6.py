@@ -12,6 +12,7 @@ import sys
 import pytest
 
 from flow_runs import read_summary
+from graph_fabric import write_graph
 from harness import SUVI, TIMEOUT_S, compute_checksum, wait_until
 from namespace_hosts import (REQUIRES_ROOT, create_namespace, get_namespace, ping, run_in_host,
                              run_ip)
@@ -273,3 +274,26 @@ def test_link_capture_shows_the_packets_of_a_run(start_fabric, tmp_path):
         assert compute_checksum(pseudo_header_rest + packet[8:] + bytes(size % 2)) == 0
         sizes.append(size)
     assert max(sizes) == 1500
+
+
+def test_guest_behind_a_bridge_that_snoops_finds_its_router(make_fabric):
+    fabric = make_fabric()
+    write_graph(fabric, network6="fd00:5::/48", taps=[{"host": 0, "device": "port0"}])
+    with create_namespace() as namespace, create_namespace() as guest:
+        run_ip(namespace, "link set dev lo up")
+        fabric.run("up", fabric.topology, prefix=("nsenter", f"--net=/run/netns/{namespace}"))
+        # The intervals are in hundredths of a second.
+        run_ip(namespace, "link add bridge0 type bridge mcast_querier 1 mcast_query_interval 100 "
+               "mcast_query_response_interval 50 mcast_startup_query_interval 100")
+        subprocess.run(["ip", "netns", "exec", namespace, "sysctl", "-q",
+                        "net.ipv6.conf.bridge0.accept_ra=0"], check=True)
+        run_ip(namespace, "link set port0 master bridge0", "link set bridge0 up")
+        wait_until(lambda: {"ff02::2", "ff02::1:ff00:1"} <= {
+            word for row in subprocess.check_output(["bridge", "-netns", namespace, "mdb"],
+                                                    text=True).splitlines()
+            if "port port0" in row for word in row.split()})
+        run_ip(namespace, f"link add guest0 up master bridge0 type veth peer eth0 netns {guest}")
+        run_ip(guest, "link set eth0 up")
+        wait_until(lambda: subprocess.run(["ip", "netns", "exec", guest, "ping", "-c1", "-W1",
+                                           "fd00:5::1"], capture_output=True).returncode == 0)
+        fabric.stop()

@@ -146,20 +146,24 @@ def test_datagrams_in_the_device_of_a_container_arrive(start_fabric, ending: str
         assert receive_numbers(receiver, 19) == list(range(1, 20))
 
 
-def test_datagrams_that_outlast_hold_timeout_are_counted_at_the_release(start_fabric) -> None:
-    fabric = start_fabric(host_link_rate="1Mbit", settings={"hold_timeout": "1s"})
+@pytest.mark.parametrize("ending", ["release", "successor", "delete"])
+def test_backlog_that_outlasts_hold_timeout_arrives(start_fabric, ending: str) -> None:
+    # The link needs 7 s for the datagrams.
+    fabric = start_fabric(host_link_rate="1Mbit", settings={"hold_timeout": "2s"})
     [address] = add_namespaces(fabric, 1)
-
-    def count_datagrams() -> int:
-        totals = fabric.get_totals()
-        return totals["accepted"] + sum(totals["refused"].values())
-
-    with open_udp_socket(get_namespace(fabric, 1)), start_container() as container:
+    with (open_udp_socket(get_namespace(fabric, 1)) as receiver, start_container() as container,
+          start_container() as successor):
         with open_udp_socket(attach_container(fabric, 0, container)) as sender:
-            send_numbers(sender, address, range(3000))
+            send_numbers(sender, address, range(600))
         container.communicate()
-        wait_for_release(fabric, 0)
-        wait_until(lambda: count_datagrams() == 3000, timeout_s=10)
+        if ending == "successor":
+            attach_container(fabric, 0, successor)
+        elif ending == "delete":
+            fabric.run("netns", "delete", 0)
+        assert receive_numbers(receiver, 600) == list(range(600))
+        if ending == "release":
+            wait_for_release(fabric, 0)
+    assert not any(fabric.get_totals()["refused"].values())
 
 
 def test_last_tcp_data_of_a_container_arrives(fabric: Fabric) -> None:

@@ -1,7 +1,10 @@
 """A namespace is removed despite an interrupted command or a lack of threads."""
 
 import contextlib
+import fcntl
+import os
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -11,6 +14,7 @@ from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespac
                              ping, run_ip)
 from namespace_sockets import open_udp_socket, receive_numbers, send_numbers
 from tap_faults import assert_counted_frames, assert_kernel_drops, kill_tor
+from test_command_signals import resume_process, spawn_traced
 
 pytestmark = [REQUIRES_ROOT, pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")]
 
@@ -276,3 +280,59 @@ def test_frames_are_counted_once_after_a_delete_that_is_killed_beside_a_dead_tor
         assert_counted_frames(fabric, 100)
     fabric.run("fault", "restart", "tor-0-0")
     assert_counted_frames(fabric, 100)
+
+
+def test_delete_waits_for_the_packets_of_a_paused_tor(start_fabric) -> None:
+    fabric = start_fabric(host_link_rate="1Mbit", settings={"hold_timeout": "60s"})
+    _, address = add_namespaces(fabric, 0, 7)
+    directory = fabric.query("status")["directory"]
+    with (open_udp_socket(get_namespace(fabric, 0)) as sender,
+          open_udp_socket(get_namespace(fabric, 7)) as receiver):
+        fabric.run("fault", "pause", "tor-0-0")
+        send_numbers(sender, address, range(80))
+        # The ToR resumes while the command waits, at the latest for another command's lock.
+        lock = os.open(directory, os.O_RDONLY)
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with fabric.spawn("netns", "delete", 0) as command:
+            time.sleep(1)
+            fabric.run("fault", "resume", "tor-0-0")
+            os.close(lock)
+        assert command.returncode == 0
+        assert receive_numbers(receiver, 80) == list(range(80))
+
+
+def test_delete_leaves_a_backlog_that_makes_no_progress(start_fabric) -> None:
+    fabric = start_fabric(settings={"hold_timeout": "1s"})
+    _, address = add_namespaces(fabric, 0, 1)
+    with (open_udp_socket(get_namespace(fabric, 0)) as sender,
+          open_udp_socket(get_namespace(fabric, 1)) as receiver):
+        fabric.run("fault", "pause", "tor-0-0")
+        send_numbers(sender, address, range(80))
+        assert "yet to forward" in fabric.run("netns", "delete", 0, expected_status=3).stderr
+        fabric.run("fault", "resume", "tor-0-0")
+        assert receive_numbers(receiver, 80) == list(range(80))
+
+
+@pytest.mark.parametrize("command, call, number", [
+    ("add", "umount2", 1), ("add", "clone3", 1), ("add", "bpf", 1), ("add", "sendto", 1),
+    ("delete", "rename", 1), ("delete", "umount2", 1)])
+def test_tor_starts_in_the_middle_of_a_command(fabric: Fabric, command: str, call: str,
+                                               number: int) -> None:
+    _, address = add_namespaces(fabric, 0, 7)
+    if command == "add":
+        fabric.run("netns", "delete", 0)
+    fabric.run("fault", "kill", "tor-0-0")
+    with spawn_traced(fabric, [f"--trace={call}", f"--inject={call}:signal=SIGSTOP:when={number}"],
+                      "netns", command, 0) as process:
+        trace_path = fabric.directory / "trace"
+        wait_until(lambda: trace_path.exists() and "stopped by SIGSTOP" in trace_path.read_text())
+        fabric.run("fault", "restart", "tor-0-0")
+        output = resume_process(process)
+    assert process.returncode == 0, output
+    if command == "add":
+        ping(fabric, 0, address)
+    else:
+        sender, receiver = fabric.connect_host(0), fabric.connect_host(2)
+        assert_delivery(sender, receiver)
+        fabric.run("fault", "restart", "tor-0-0")
+        assert_delivery(sender, receiver)

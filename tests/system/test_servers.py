@@ -136,3 +136,17 @@ def test_ended_container_releases_all_its_ports(rails):
     with create_namespace() as container:
         rows = rails.query("netns", "add", "server-0", "--attach", container)["namespaces"]
     wait_until(lambda: not any(Path("/run/netns", row["namespace"]).exists() for row in rows))
+
+
+def test_prefix_is_reached_by_the_rail_of_its_owner(make_fabric):
+    fabric = make_fabric()
+    fabric.generate(rails=2)
+    with fabric.topology.open("a") as topology:
+        topology.write("hosts: [{host: 5, prefixes: [10.5.0.0/16]},\n"
+                       "        {host: 7, prefixes: [10.7.0.0/16]}]\n")
+    fabric.start()
+    add_namespaces(fabric, "server-0")
+    namespace = get_namespace(fabric, 0)
+    assert [get_output_device(namespace, f"10.{host}.0.1") for host in (5, 7)] == ["eth0", "eth1"]
+    fabric.run("netns", "delete", 2)
+    assert "10.7.0.0/16" in run_ip(namespace, "route show dev eth0")

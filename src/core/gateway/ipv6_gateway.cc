@@ -71,6 +71,15 @@ bool IsListenerReport(IpPacket packet) {
   return type == MLD_LISTENER_REPORT || type == MLD_LISTENER_REDUCTION || type == kListenerReportV2;
 }
 
+std::optional<IpAddress> ParseListenerQuery(IpPacket packet) {
+  if (GetIcmpType(packet) != MLD_LISTENER_QUERY || packet.is_fragment() ||
+      packet.payload().size() < sizeof(mld_hdr) ||
+      ComputeIcmpChecksum(packet.bytes().data(), packet.payload()) != 0) {
+    return std::nullopt;
+  }
+  return LoadIpv6Address(&packet.payload()[kIcmpHeaderSize]);
+}
+
 std::optional<DiscoveryMessage> DiscoveryMessage::Parse(IpPacket packet, Bytes source_mac) {
   ByteReader reader(packet.payload());
   DiscoveryMessage message{.type = Type{reader.Read<uint8_t>()}, .source = packet.source()};
@@ -144,9 +153,27 @@ size_t Ipv6Gateway::WriteRouterAdvertisement(uint8_t* output) const {
 }
 
 MacAddress Ipv6Gateway::GetSolicitedNodeMac(IpAddress target) {
+  return GetGroupMac(IpAddress::FromHalves(0, target.low | 0xff00'0000));
+}
+
+MacAddress Ipv6Gateway::GetGroupMac(IpAddress group) {
   MacAddress mac = kAllNodesMac;
-  StoreInteger<uint32_t>(&mac[2], target.low | 0xff00'0000);
+  StoreInteger<uint32_t>(&mac[2], group.low);
   return mac;
+}
+
+size_t Ipv6Gateway::WriteListenerReport(IpAddress group, uint8_t* output) {
+  // The Hop-by-Hop header, with the Router Alert for MLD (RFC 2711) and two bytes of padding.
+  constexpr std::array<uint8_t, 8> kOptions = {IPPROTO_ICMPV6, 0, 5, 2, 0, 0, 1, 0};
+  WriteIpv6Header(kLinkLocalGatewayAddress, group, IPPROTO_HOPOPTS,
+                  kOptions.size() + sizeof(mld_hdr), output, /*hop_limit=*/1);
+  ByteWriter writer(output + kIpv6HeaderSize);
+  writer.WriteBytes(kOptions);
+  writer.Write<uint64_t>(uint64_t{MLD_LISTENER_REPORT} << 56);
+  WriteAddress(group, writer);
+  uint8_t* message = output + kIpv6HeaderSize + kOptions.size();
+  StoreInteger<uint16_t>(message + 2, ComputeIcmpChecksum(output, {message, sizeof(mld_hdr)}));
+  return kIpv6HeaderSize + writer.size();
 }
 
 size_t Ipv6Gateway::WriteNeighborSolicitation(IpAddress target, uint8_t* output) const {

@@ -14,6 +14,8 @@ constexpr bool IsIpv6Multicast(IpAddress address) { return address.high >> 56 ==
 constexpr bool IsIpv6LinkLocal(IpAddress address) { return address.high >> 54 == 0xfe80 >> 6; }
 // Whether `packet` is an MLD report (RFC 3810), which each host sends and which needs no answer.
 bool IsListenerReport(IpPacket packet);
+// Returns the group of a valid MLD query of either version, which is unspecified for all groups.
+std::optional<IpAddress> ParseListenerQuery(IpPacket packet);
 
 struct DiscoveryMessage {
   enum class Type : uint8_t {
@@ -65,6 +67,13 @@ class Ipv6Gateway {
   size_t WriteRouterAdvertisement(uint8_t* output) const;
   size_t WriteNeighborSolicitation(IpAddress target, uint8_t* output) const;
   static MacAddress GetSolicitedNodeMac(IpAddress target);
+  static MacAddress GetGroupMac(IpAddress group);
+  // A bridge that snoops passes only the reported groups to the port: all routers, and the
+  // solicited-node group that both addresses of the gateway have (RFC 4861, 6.2.2 and 7.2.1).
+  static constexpr std::array kGroups = {IpAddress::FromHalves(0xff02ULL << 48, 2),
+                                         IpAddress::FromHalves(0xff02ULL << 48, 0x1'ff00'0001)};
+  // In version 1 (RFC 2710), which queriers of both versions take.
+  static size_t WriteListenerReport(IpAddress group, uint8_t* output);
   // Answers for the gateway and, as a proxy, for all other hosts.
   size_t WriteNeighborAdvertisement(const DiscoveryMessage& solicitation, uint8_t* output) const;
 

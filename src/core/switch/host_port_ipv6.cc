@@ -8,7 +8,14 @@ void HostPort::HandleIpv6Packet(Bytes bytes, Bytes source_mac) {
   if (!packet || !packet->is_ipv6()) return Refuse(RefusalReason::kMalformed);
   if (IsNeighborDiscovery(packet->bytes())) return HandleDiscoveryPacket(*packet, source_mac);
   if (IsIpv6Multicast(packet->destination())) {
-    if (!IsListenerReport(*packet)) Refuse(RefusalReason::kUnsupportedType);
+    const std::optional<IpAddress> queried_group = ParseListenerQuery(*packet);
+    if (!queried_group && !IsListenerReport(*packet)) Refuse(RefusalReason::kUnsupportedType);
+    for (const IpAddress group : Ipv6Gateway::kGroups) {
+      if (queried_group != group && queried_group != IpAddress()) continue;
+      SendGatewayFrame(Ipv6Gateway::GetGroupMac(group), kIpv6EtherType, [&](uint8_t* output) {
+        return Ipv6Gateway::WriteListenerReport(group, output);
+      });
+    }
     return;
   }
   const Ipv6Gateway gateway = GetIpv6Gateway();

@@ -69,6 +69,9 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
     if (!record) record = ReadHiddenTapRecord(".", host).value_or(TapRecord());
   } else if (!is_recovered && !inherited_state.descriptors.empty()) {
     record.reset();
+  } else if (record && !record->namespace_name.empty() && record->device_index == 0) {
+    // `suvi netns add` has yet to create the device, and perhaps to mount the namespace.
+    record.reset();
   } else if (record && !record->namespace_name.empty() && !HasNamespace(*record)) {
     // The port of a deleted namespace takes stream clients again.
     ReleaseNamespaceName(*record);
@@ -78,8 +81,8 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
     // As in a handover, the port stays a stream port: no `suvi netns add` has finished.
     if (!record->namespace_name.empty() && std::filesystem::exists(socket_name)) record.reset();
   } else if (is_start) {
-    // No switch is spawned during a removal, so a command that still runs has seen this process,
-    // and will ask it for a reload.
+    // A command that still runs looks for this process after it has deleted the device, and asks it
+    // for a reload.
     record = ReadHiddenTapRecord(".", host);
     if (record && (std::filesystem::exists(socket_name) || FindRecordedDevice(*record).index == 0))
       record.reset();

@@ -119,21 +119,25 @@ uint64_t CountClosingTcpBytes(const FileDescriptor& namespace_file, int device_i
   return 0;
 }
 
-bool HasQdiscBacklog(const FileDescriptor& namespace_file, int device_index) try {
+uint64_t CountQdiscPackets(const FileDescriptor& namespace_file, int device_index) try {
   const NamespaceScope scope(namespace_file);
   RouteSocket socket;
-  const auto statistics = QueryTransmitStatistics(socket, device_index);
-  return statistics && statistics->queued_count > 0;
+  return QueryTransmitStatistics(socket, device_index).value_or(TransmitStatistics()).queued_count;
 } catch (const std::system_error&) {
-  return false;
+  return 0;
+}
+
+// The checks follow a packet's path, which continues in the port.
+UnsentPackets CountUnsentPackets(const FileDescriptor& namespace_file, int device_index) {
+  return {CountClosingTcpBytes(namespace_file, device_index),
+          CountQdiscPackets(namespace_file, device_index)};
 }
 
 }  // namespace
 
-bool HasUnsentPackets(const TapRecord& record) {
+UnsentPackets CountUnsentPackets(const TapRecord& record) {
   const FileDescriptor file = OpenNamespace(record);
-  return file.is_open() && (CountClosingTcpBytes(file, record.device_index) > 0 ||
-                            HasQdiscBacklog(file, record.device_index));
+  return file.is_open() ? CountUnsentPackets(file, record.device_index) : UnsentPackets();
 }
 
 NamespaceWatch::NamespaceWatch(const TapRecord& record, FileDescriptor namespace_file,
@@ -225,12 +229,9 @@ bool NamespaceWatch::MayHaveThread() {
   return is_inconclusive_;
 }
 
-// The checks follow a packet's path, which continues in the port.
 NamespaceWatch::Status NamespaceWatch::ReadStatus() {
   if (!IsAbandoned()) return {};
-  return {.is_abandoned = true,
-          .closing_tcp_size = CountClosingTcpBytes(namespace_file_, record_.device_index),
-          .has_qdisc_backlog = HasQdiscBacklog(namespace_file_, record_.device_index)};
+  return {true, CountUnsentPackets(namespace_file_, record_.device_index)};
 }
 
 bool NamespaceWatch::ReleaseIfAbandoned(TimePoint now,
@@ -245,10 +246,12 @@ bool NamespaceWatch::ReleaseIfAbandoned(TimePoint now,
   if (status_.wait_for(Duration::zero()) == std::future_status::timeout) return false;
   const Status status = status_.get();
   if (!status.is_abandoned) return false;
-  const uint64_t previous_tcp_size = std::exchange(closing_tcp_size_, status.closing_tcp_size);
+  const uint64_t previous_tcp_size =
+      std::exchange(closing_tcp_size_, status.unsent.closing_tcp_size);
   if (closing_tcp_size_ < previous_tcp_size) remaining_drain_time_ = drain_timeout_;
-  if (remaining_drain_time_ > Duration::zero() &&
-      (closing_tcp_size_ > 0 || status.has_qdisc_backlog || has_port_input())) {
+  // The core takes these packets in the end, because it delivers or gives up those before them.
+  if (status.unsent.qdisc_packet_count > 0 || has_port_input()) return false;
+  if (remaining_drain_time_ > Duration::zero() && closing_tcp_size_ > 0) {
     if (closing_tcp_size_ >= previous_tcp_size) remaining_drain_time_ -= kCheckInterval;
     return false;
   }

@@ -9,16 +9,23 @@
 
 namespace suvi {
 
-// Whether a qdisc in the namespace of `record` holds packets, or a closed TCP socket there has
-// unacknowledged data for the fabric. False if the namespace is gone.
-bool HasUnsentPackets(const TapRecord& record);
+struct UnsentPackets {
+  bool operator==(const UnsentPackets&) const = default;
+
+  // The unacknowledged bytes that closed TCP sockets have for the fabric.
+  uint64_t closing_tcp_size = 0;
+  uint64_t qdisc_packet_count = 0;
+};
+
+// For the namespace and the device of `record`. Zero if the namespace is gone.
+UnsentPackets CountUnsentPackets(const TapRecord& record);
 
 // Finds out when an attached namespace has lost its last process and its last name other than the
 // fabric's. The kernel would then destroy it, but for that name and the open TAP device.
 class NamespaceWatch {
  public:
-  // `namespace_file` is closed if the namespace is gone. An abandoned one is kept for up to
-  // `drain_timeout` while its queues hold packets.
+  // `namespace_file` is closed if the namespace is gone. An abandoned one is kept while its
+  // queues hold packets, and until its closed TCP sockets make no progress for `drain_timeout`.
   NamespaceWatch(const TapRecord& record, FileDescriptor namespace_file,
                  Duration drain_timeout = {});
 
@@ -37,8 +44,7 @@ class NamespaceWatch {
  private:
   struct Status {
     bool is_abandoned = false;
-    uint64_t closing_tcp_size = 0;
-    bool has_qdisc_backlog = false;
+    UnsentPackets unsent;
   };
 
   // A device and an inode.

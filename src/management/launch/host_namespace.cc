@@ -20,12 +20,15 @@
 #include "daemon/holder/holder_requests.h"
 #include "daemon/io/namespace_watch.h"
 #include "daemon/io/tap_loss_account.h"
+#include "management/client/control_client.h"
 #include "management/launch/apply/port_changes.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/host_identity.h"
 #include "management/launch/host_routes.h"
 #include "management/launch/iproute.h"
 #include "management/launch/machine.h"
+#include "management/launch/namespace_names.h"
+#include "management/launch/port_drain.h"
 
 namespace suvi {
 namespace {
@@ -82,24 +85,35 @@ std::string ChooseNamespaceName(const Fabric& fabric, HostIndex host) {
   return fmt::format("suvi{}-h{}", fabric.topology().switches[0].endpoint.port, host);
 }
 
+// Waits for a ToR that is starting, or that a supervisor starts again meanwhile.
+nlohmann::json SendPortRequest(const Fabric& fabric, HostLocation location, const char* command) {
+  constexpr Duration kStartTimeout = std::chrono::seconds(30);
+  const auto send_request = [&] {
+    return fabric.SendRequest(location.rack, {{"command", command}, {"host_port", location.port}});
+  };
+  nlohmann::json response;
+  const bool has_response = WaitUntil(kStartTimeout, [&] {
+    try {
+      response = send_request();
+      return true;
+    } catch (const ControlConnectionError&) {
+      return false;
+    }
+  });
+  return has_response ? response : send_request();
+}
+
 void ReloadHostPort(const Fabric& fabric, HostLocation location) {
-  fabric.SendRequest(location.rack, {{"command", "reload_tap"}, {"host_port", location.port}});
+  SendPortRequest(fabric, location, "reload_tap");
 }
 
 nlohmann::json InspectHostPort(const Fabric& fabric, HostLocation location) {
-  return fabric.SendRequest(location.rack,
-                            {{"command", "inspect_port"}, {"host_port", location.port}});
+  return SendPortRequest(fabric, location, "inspect_port");
 }
 
 // Also true for a host that is disconnected because its bridge does not forward.
 bool HasOpenDevice(const Fabric& fabric, HostLocation location) {
   return InspectHostPort(fabric, location).at("has_tap_device");
-}
-
-bool IsDeviceOpen(const TapRecord& record) {
-  const DeviceLocation location = FindRecordedDevice(record);
-  const NamespaceScope scope(location.namespace_file);
-  return location.index != 0 && HasCarrier(location.index);
 }
 
 // After a failed command, the running ToR can still have an earlier device that the host has moved
@@ -152,8 +166,10 @@ void CreateNamespace(const Fabric& fabric, HostIndex host,
   if (if_nametoindex(record.device_name.c_str()) != 0) {
     throw OperationError(fmt::format("the namespace already has a device {}", record.device_name));
   }
+  const pid_t tor_pid = fabric.GetProcess(GetHostLocation(fabric.topology(), host).rack).GetPid();
+  if (record.is_attached()) record.attached_path = TranslatePath(record.attached_path, tor_pid);
   WriteTapRecord(fabric.directory(), host, record);
-  RunIprouteCommand({"ip", "netns", "attach", record.namespace_name, std::to_string(getpid())});
+  MountNamespaceName(record.namespace_name, tor_pid);
 }
 
 // For a namespace that had ended: whether a process or a mount has been found in it since. It does
@@ -222,11 +238,14 @@ bool ReconcilePorts(const Fabric& fabric, const NamespacePorts& ports,
     running_addresses[host] = ReadTorConfig(fabric, GetHostLocation(topology, host).rack).addresses;
     is_complete &= ReconcileSourceRouting(topology, running_addresses[host], host, ports);
   }
-  if (new_host && !IsHostAddressActive(topology, *new_host, ports.at(*new_host))) {
-    ActivateHostAddress(topology, *new_host, ports.at(*new_host));
-  }
+  const auto reconcile_routes = [&](HostIndex host) {
+    ActivateHostAddress(topology, host, ports.at(host));
+    is_complete &= ReconcileHostRoutes(topology, running_addresses.at(host), host, ports);
+  };
+  // The new port gets the prefixes of its rail before the others lose them.
+  if (new_host) reconcile_routes(*new_host);
   for (const auto& [host, addresses] : running_addresses) {
-    is_complete &= ReconcileHostRoutes(topology, addresses, host, ports);
+    if (host != new_host) reconcile_routes(host);
   }
   return is_complete;
 }
@@ -279,59 +298,20 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
         SelectNamespacePorts(fabric, ListTapRecords(fabric.directory()), record.namespace_id),
         host);
   }
-  const SwitchState tor_state = fabric.GetProcessStatus(location.rack).state;
+  const auto get_tor_state = [&] { return fabric.GetProcessStatus(location.rack).state; };
   // The file exists while the port is a stream port, and tells that to the ToR's next process.
   const std::filesystem::path socket_path = fabric.GetHostSocketPath(host);
+  if (!is_new_device && get_tor_state() == SwitchState::kDead) std::filesystem::remove(socket_path);
+  // A process that starts after this reading finds the final files.
+  const SwitchState tor_state = get_tor_state();
   if (is_new_device || (tor_state == SwitchState::kPaused && exists(socket_path)) ||
       (tor_state == SwitchState::kRunning && !UsesRecordedDevice(fabric, host, record))) {
     ReloadHostPort(fabric, location);
-  } else if (tor_state == SwitchState::kDead) {
-    std::filesystem::remove(socket_path);
+    if (HasOpenDevice(fabric, location)) return;
+    throw OperationError(fmt::format("{} cannot open {} in {}; do both have the same /run/netns?",
+                                     topology.switches[location.rack].name, record.device_name,
+                                     GetNamespacePath(record.namespace_name).string()));
   }
-}
-
-// Whether the holders of a dead ToR keep the device open, and it has frames.
-bool HasHeldFrames(const Fabric& fabric, HostLocation location, const TapRecord& record) {
-  SharedState state = fabric.GetSharedState(location.rack);
-  const std::optional<SentFrameCounts> counts =
-      ReadFrameCounter(OpenFrameCounter(record.sent_counter_id));
-  return counts && IsDeviceOpen(record) &&
-         HasUnreadFrames({{}, state.process_commits(), state.counters(), location.port},
-                         record.GetDeviceId(), *counts);
-}
-
-// Whether the ToR is dead, and its next start would forward packets of the host.
-bool HasPacketsForDeadTor(const Fabric& fabric, HostLocation location, const TapRecord& record) {
-  const std::string& name = fabric.topology().switches[location.rack].name;
-  return fabric.GetProcessStatus(location.rack).state == SwitchState::kDead &&
-         (HasUnsentPackets(record) || HasHeldFrames(fabric, location, record) ||
-          CountStoredFrames(fabric.directory(), name, location.port) > 0);
-}
-
-// Waits for up to hold_timeout until the ToR has accepted what the host has sent. When it closes
-// the port, it counts the rest. The caller must not hold the DirectoryLock, which a restart needs.
-void WaitForSentPackets(const Fabric& fabric, HostLocation location, const TapRecord& record) {
-  const Duration timeout = fabric.topology().settings.hold_timeout;
-  // The time until a dead ToR returns does not count.
-  if (!WaitUntil(timeout, [&] { return !HasPacketsForDeadTor(fabric, location, record); })) return;
-  WaitUntil(timeout, [&] {
-    const SwitchState state = fabric.GetProcessStatus(location.rack).state;
-    if (state != SwitchState::kRunning) {
-      return state == SwitchState::kPaused || !HasPacketsForDeadTor(fabric, location, record);
-    }
-    // The checks follow a packet's path: the qdiscs, and then the device and the port together.
-    if (HasUnsentPackets(record)) return false;
-    try {
-      const nlohmann::json port = InspectHostPort(fabric, location);
-      if (port.at("is_tap")) return port.at("max_unread_size") == 0;
-    } catch (const OperationError&) {
-      // The ToR is still starting, or has just died.
-      return false;
-    }
-    // A port that has failed to open can still store frames.
-    ProcessCommits& commits = fabric.GetSharedState(location.rack).process_commits();
-    return commits.ports[location.port].tap.Get().frame_count == 0;
-  });
 }
 
 void RemoveNamespace(const Fabric& fabric, HostIndex host, const TapRecord& record) {
@@ -345,15 +325,20 @@ void RemoveNamespace(const Fabric& fabric, HostIndex host, const TapRecord& reco
   const FileDescriptor counter = OpenFrameCounter(record.sent_counter_id);
   HideTapRecord(fabric.directory(), host);
   try {
-    const bool is_tor_dead = fabric.GetProcessStatus(location.rack).state == SwitchState::kDead;
+    const SwitchProcess tor = fabric.GetProcess(location.rack);
+    const pid_t tor_pid = tor.GetPid();
     // Both requests fail for a paused ToR, and the second beside a stream client.
-    const bool is_open = !is_tor_dead && HasOpenDevice(fabric, location);
-    if (!is_tor_dead && !is_open) ReloadHostPort(fabric, location);
+    const bool is_open = tor_pid != 0 && HasOpenDevice(fabric, location);
+    if (tor_pid != 0 && !is_open) ReloadHostPort(fabric, location);
     // The device goes first, so that the host never sends on one that no port counts.
     DeleteTapDevice(record);
     FinishDeviceRemoval(fabric, location, record, counter);
     const uint64_t sent_count = ReadFrameCounter(counter).value_or(SentFrameCounts()).offered_count;
-    if (is_open || (!is_tor_dead && sent_count > 0)) ReloadHostPort(fabric, location);
+    // A process that has started meanwhile may have opened the device, and a later one cannot.
+    const pid_t last_pid = tor.GetPid();
+    if (last_pid != 0 && (is_open || sent_count > 0 || last_pid != tor_pid)) {
+      ReloadHostPort(fabric, location);
+    }
   } catch (...) {
     RestoreHiddenTapRecord(fabric.directory(), host);
     throw;

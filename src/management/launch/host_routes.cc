@@ -29,26 +29,50 @@ int GetRouteMetric(IpPrefix network, int device_index) {
 struct InstalledRoute {
   IpPrefix network;
   int device_index = 0;
+  uint32_t table = RT_TABLE_MAIN;
+  int metric = 0;
+  bool has_features = false;
 };
 
-std::vector<InstalledRoute> ListInstalledRoutes() {
+std::vector<InstalledRoute> ListAllRoutes() {
   std::vector<InstalledRoute> routes;
   for (const auto& entry : RouteSocket().RequestDump(RTM_GETROUTE, rtmsg{})) {
     rtmsg header{};
     std::memcpy(&header, entry.data(), sizeof header);
-    if (header.rtm_table != RT_TABLE_MAIN ||
-        (header.rtm_family != AF_INET && header.rtm_family != AF_INET6)) {
-      continue;
-    }
-    const InstalledRoute route{
-        {ReadAddress<rtmsg>(entry, RTA_DST, header.rtm_family), header.rtm_dst_len},
-        ReadAttribute<rtmsg, int>(entry, RTA_OIF)};
-    if (ReadAttribute<rtmsg, int>(entry, RTA_PRIORITY) ==
-        GetRouteMetric(route.network, route.device_index)) {
-      routes.push_back(route);
-    }
+    if (header.rtm_family != AF_INET && header.rtm_family != AF_INET6) continue;
+    routes.push_back(
+        {.network = {ReadAddress<rtmsg>(entry, RTA_DST, header.rtm_family), header.rtm_dst_len},
+         .device_index = ReadAttribute<rtmsg, int>(entry, RTA_OIF),
+         .table = ReadAttribute<rtmsg, uint32_t>(entry, RTA_TABLE),
+         .metric = ReadAttribute<rtmsg, int>(entry, RTA_PRIORITY),
+         .has_features =
+             !FindAttribute(std::span(entry).subspan(sizeof header), RTA_METRICS).empty()});
   }
   return routes;
+}
+
+// Returns the fabric's routes in all tables, since the CNI plugin sbr moves them to another.
+std::vector<InstalledRoute> ListInstalledRoutes() {
+  std::vector<InstalledRoute> routes = ListAllRoutes();
+  std::erase_if(routes, [](const InstalledRoute& route) {
+    return route.metric != GetRouteMetric(route.network, route.device_index);
+  });
+  return routes;
+}
+
+// Returns the table that has the device's routes for the family of `network`.
+uint32_t FindRouteTable(std::span<const InstalledRoute> routes, int device_index,
+                        IpPrefix network) {
+  uint32_t table = RT_TABLE_MAIN;
+  for (const InstalledRoute& route : routes) {
+    if (route.device_index != device_index ||
+        route.network.address.is_ipv4() != network.address.is_ipv4()) {
+      continue;
+    }
+    table = route.table;
+    if (table == RT_TABLE_MAIN) break;
+  }
+  return table;
 }
 
 // Returns the host's default address of each family that the fabric has.
@@ -108,9 +132,18 @@ std::set<IpPrefix> ListRoutedNetworks(const Topology& topology, HostIndex host,
       networks.insert(GetRackSubnet(addresses, GetHostLocation(topology, host).rack, address));
     }
   }
+  // A prefix takes the rail of its owner, so that a dead ToR stops no other rail.
+  std::set<RackId> other_rail_racks;
+  for (const auto& [other_host, other_record] : ports) {
+    if (other_host == host || !IsHostAddressActive(topology, other_host, other_record)) continue;
+    other_rail_racks.merge(ListRailRacks(topology, other_host));
+    other_rail_racks.insert(GetHostLocation(topology, other_host).rack);
+  }
+  other_rail_racks.erase(GetHostLocation(topology, host).rack);
+  for (const RackId rack : rail_racks) other_rail_racks.erase(rack);
   for (const HostPrefix& prefix : addresses.prefixes) {
     if (!ports.contains(addresses.GetHostIndex(prefix.host))) {
-      networks.insert(prefix.prefix());
+      if (!other_rail_racks.contains(prefix.host.rack)) networks.insert(prefix.prefix());
     } else if (prefix.length == 0) {
       // The host that owns 0.0.0.0/0 or ::/0 is the fabric's way out.
       networks.erase(prefix.prefix());
@@ -198,17 +231,31 @@ void ActivateHostAddress(const Topology& topology, HostIndex host, const TapReco
   const AddressPlan& addresses = topology.addresses;
   const HostLocation location = GetHostLocation(topology, host);
   const Ipv4Address address = addresses.GetHostAddress(location);
-  PermanentNeighbors(addresses, location, record.device_index).AddEntries();
+  const IpPrefix subnet = GetRackSubnet(addresses, location.rack, address);
+  if (!IsHostAddressActive(topology, host, record)) {
+    PermanentNeighbors(addresses, location, record.device_index).AddEntries();
+    RunIprouteCommand(
+        {"ip", "-batch", "-"},
+        fmt::format("link set dev lo up\nlink set dev {0} up\naddress replace {1}/{2} dev {0}\n",
+                    record.device_name, FormatIpv4Address(address), addresses.rack_prefix_length));
+  }
+  // The kernel adds its own route with the address, and again whenever the device comes up.
+  std::vector<InstalledRoute> routes = ListAllRoutes();
+  std::erase_if(routes, [&](const InstalledRoute& route) {
+    return route.table != RT_TABLE_MAIN || route.network != subnet || route.metric != 0 ||
+           route.device_index != record.device_index;
+  });
+  if (routes.empty() || routes.front().has_features) return;
   // Without ECN, only a lost packet can tell CUBIC that its packets wait in the ToR. As a feature
   // of the port's routes, it leaves an attached namespace's other connections unchanged. `route
   // replace` could take the route of another port in the same rack.
+  const std::string route = fmt::format("{} dev {}", FormatIpPrefix(subnet), record.device_name);
+  const std::string addition =
+      fmt::format("route append {} proto kernel scope link src {} features ecn\n", route,
+                  FormatIpv4Address(address));
   RunIprouteCommand(
       {"ip", "-batch", "-"},
-      fmt::format("link set dev lo up\nlink set dev {0} up\naddress replace {1}/{2} dev {0}\n"
-                  "route append {3} dev {0} proto kernel scope link src {1} features ecn\n"
-                  "route delete {3} dev {0} proto kernel\n",
-                  record.device_name, FormatIpv4Address(address), addresses.rack_prefix_length,
-                  FormatIpPrefix(GetRackSubnet(addresses, location.rack, address))));
+      fmt::format("{}route delete {}\n", routes.back().has_features ? "" : addition, route));
 }
 
 bool ReconcileSourceRouting(const Topology& topology, const AddressPlan& running_addresses,
@@ -239,21 +286,26 @@ bool ReconcileHostRoutes(const Topology& topology, const AddressPlan& running_ad
                          HostIndex host, const NamespacePorts& ports) {
   const TapRecord& record = ports.at(host);
   const HostLocation location = GetHostLocation(topology, host);
-  const auto format_command = [&](std::string_view verb, IpPrefix network) {
-    return fmt::format("route {} {} via {} dev {} metric {} features ecn\n", verb,
+  const std::vector<InstalledRoute> routes = ListInstalledRoutes();
+  const auto find_table = [&](IpPrefix network) {
+    return FindRouteTable(routes, record.device_index, network);
+  };
+  const auto format_command = [&](std::string_view verb, IpPrefix network, uint32_t table) {
+    return fmt::format("route {} {} via {} dev {} metric {} table {} features ecn\n", verb,
                        FormatIpPrefix(network),
                        FormatGateway(topology.addresses, location, network.address),
-                       record.device_name, GetRouteMetric(network, record.device_index));
+                       record.device_name, GetRouteMetric(network, record.device_index), table);
   };
   const std::set<IpPrefix> networks = ListRoutedNetworks(topology, host, ports);
   std::set<IpPrefix> missing_networks = networks;
   std::string deletions;
-  for (const InstalledRoute& route : ListInstalledRoutes()) {
+  for (const InstalledRoute& route : routes) {
     const bool is_needed = networks.contains(route.network);
     if (route.device_index == record.device_index) {
       missing_networks.erase(route.network);
-      if (!is_needed) deletions += format_command("delete", route.network);
-    } else if (is_needed && std::ranges::none_of(ports, [&](const auto& port) {
+      if (!is_needed) deletions += format_command("delete", route.network, route.table);
+    } else if (is_needed && route.table == find_table(route.network) &&
+               std::ranges::none_of(ports, [&](const auto& port) {
                  return port.second.device_index == route.device_index;
                })) {
       throw OperationError(fmt::format(
@@ -275,7 +327,9 @@ bool ReconcileHostRoutes(const Topology& topology, const AddressPlan& running_ad
   std::string commands;
   // Additions come first, so that no address is without a route while its prefix changes length.
   // Of several ports' routes for one network, Linux uses the first.
-  for (const IpPrefix network : missing_networks) commands += format_command("append", network);
+  for (const IpPrefix network : missing_networks) {
+    commands += format_command("append", network, find_table(network));
+  }
   commands += deletions;
   if (!commands.empty()) RunIprouteCommand({"ip", "-batch", "-"}, commands);
   return deferred_count == 0;

@@ -15,6 +15,7 @@ using NamespacePorts = std::map<HostIndex, TapRecord>;
 bool HasActiveAddress(const std::string& device_name, IpAddress address);
 // These two are for its IPv4 address. The next two functions add the IPv6 address.
 bool IsHostAddressActive(const Topology& topology, HostIndex host, const TapRecord& record);
+// Also enables ECN on the rack's route. It changes nothing that is already right.
 void ActivateHostAddress(const Topology& topology, HostIndex host, const TapRecord& record);
 
 // If there are several `ports`, makes packets from each address that `host` may use leave by its
