@@ -87,7 +87,7 @@ class SwitchDriver final : private SwitchOutput {
   void AdvanceReloads();
   [[nodiscard]] bool HasClosingPort() const;
   // Returns only if the successor on `connection` does not take over.
-  void HandOver(ControlConnection& connection);
+  void HandOver(ControlConnection& connection, Duration ready_timeout);
 
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
   [[nodiscard]] bool IsCapturing() const override { return control_.is_capturing(); }

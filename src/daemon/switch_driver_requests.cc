@@ -98,8 +98,9 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
     connection.Respond(nlohmann::json::object());
   } else if (command == "hand_over") {
     // The successor does not inherit a device that is closing, and so cannot count its losses.
-    connection.Defer([this, &connection] {
-      if (!HasClosingPort()) HandOver(connection);
+    const Duration ready_timeout(request.value("ready_timeout_ns", kReadyTimeout.count()));
+    connection.Defer([this, &connection, ready_timeout] {
+      if (!HasClosingPort()) HandOver(connection, ready_timeout);
     });
   } else if (command == "capture") {
     const bool is_host_port = request.contains("host_port");
@@ -216,14 +217,15 @@ bool SwitchDriver::HasClosingPort() const {
   });
 }
 
-void SwitchDriver::HandOver(ControlConnection& connection) {
+void SwitchDriver::HandOver(ControlConnection& connection, Duration ready_timeout) {
   ProcessState state{.endpoint = config_.endpoint, .connections = core_.ListConnections()};
   for (size_t port = 0; port < hosts_.size(); ++port) {
     state.host_ports.push_back(hosts_[port].port->ExportState());
     if (hosts_[port].port->IsInUse()) state.used_ports.push_back(port);
   }
   // No destructor may run after the commit, because some write to the counters.
-  if (OfferState(connection.socket(), std::move(state), GetPermitFileName(config_.name))) {
+  if (OfferState(connection.socket(), std::move(state), GetPermitFileName(config_.name),
+                 ready_timeout)) {
     std::_Exit(0);
   }
   connection.Close();

@@ -1,20 +1,25 @@
 """Neither a waiting command nor a full file system keeps a dead switch from starting."""
 
+import contextlib
 import fcntl
 import json
 import os
 import resource
 import signal
 import subprocess
-import sys
+import threading
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
 
-from graph_fabric import LINKS, SWITCHES, get_launcher_pid, spawn_apply, start_graph, write_graph
-from harness import Fabric, wait_until
+from graph_fabric import (LINKS, RESTART_SETTINGS, SWITCHES, delay_reconfiguration,
+                          get_launcher_pid, read_pid, spawn_apply, start_graph, write_graph)
+from harness import TIMEOUT_S, Fabric, assert_delivery, wait_until
 from installation import install_programs, install_switch_script
+from test_starved_switch import (PTRACE_DETACH, PTRACE_INTERRUPT, PTRACE_SEIZE, call_ptrace,
+                                 run_until_stop)
 
 MakeFabric = Callable[[], Fabric]
 
@@ -34,6 +39,74 @@ def supervised_fabric(make_fabric: MakeFabric) -> Iterator[Fabric]:
 def assert_respawn(fabric: Fabric, pid: int) -> None:
     os.kill(pid, signal.SIGKILL)
     wait_until(lambda: "respawn" in fabric.run("events", "tor-0").stdout)
+
+
+@contextlib.contextmanager
+def lock_directory(fabric: Fabric, duration_s: float = TIMEOUT_S) -> Iterator[None]:
+    """Threads hold the directory's lock in turn, each for `duration_s`, as containers' calls do."""
+    directory = fabric.query("status")["directory"]
+    is_locked, is_finished = threading.Event(), threading.Event()
+
+    def lock_repeatedly() -> None:
+        while not is_finished.is_set():
+            descriptor = os.open(directory, os.O_RDONLY)
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            is_locked.set()
+            is_finished.wait(duration_s)
+            os.close(descriptor)
+            time.sleep(duration_s % 1)
+
+    threads = [threading.Thread(target=lock_repeatedly) for _ in range(4)]
+    for thread in threads:
+        thread.start()
+    try:
+        is_locked.wait()
+        yield
+    finally:
+        is_finished.set()
+        for thread in threads:
+            thread.join()
+
+
+def test_no_start_waits_for_the_directory_lock(supervised_fabric: Fabric) -> None:
+    fabric = supervised_fabric
+    with lock_directory(fabric):
+        assert_respawn(fabric, fabric.get_switch("tor-0")["pid"])
+        for command in (["restart"], ["fault", "restart"]):
+            fabric.run("fault", "kill", "tor-0")
+            fabric.run(*command, "tor-0")
+            assert fabric.get_switch("tor-0")["state"] == "running"
+
+
+def test_apply_gets_its_turn_at_the_directory_lock(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric())
+    write_graph(fabric, settings=RESTART_SETTINGS)
+    with lock_directory(fabric, duration_s=0.1):
+        fabric.run("apply", fabric.topology, "--timeout=10s")
+
+
+def test_supervisor_starts_a_tor_that_dies_while_apply_waits_for_another(
+        supervised_fabric: Fabric) -> None:
+    fabric = supervised_fabric
+    sender, receiver = fabric.connect_host(0), fabric.connect_host(1)
+    owner_pid = fabric.get_switch("tor-0")["pid"]
+    pid_path = delay_reconfiguration(fabric, "tor-0")
+    with spawn_apply(fabric, "--timeout=600s", settings=RESTART_SETTINGS) as process:
+        try:
+            successor_pid = read_pid(pid_path)
+            # A command under a debugger looks like one that is busy with another switch.
+            if call_ptrace(PTRACE_SEIZE, process.pid) != 0:
+                pytest.skip("needs permission to trace the command")
+            run_until_stop(PTRACE_INTERRUPT, process.pid)
+            pid_path.unlink()
+            wait_until(lambda: fabric.get_switch("tor-0")["pid"] != owner_pid)
+            assert_respawn(fabric, successor_pid)
+            assert_delivery(sender, receiver)
+            call_ptrace(PTRACE_DETACH, process.pid)
+            assert "has its previous topology again" in process.communicate()[0]
+        finally:
+            process.kill()
+    assert_delivery(sender, receiver)
 
 
 def test_supervisor_works_while_apply_waits_for_a_link(supervised_fabric: Fabric) -> None:
@@ -61,8 +134,6 @@ exec "$0.real" "$@"
     with fabric.spawn("restart", "tor-0") as process:
         try:
             successor_pid = int(wait_until(lambda: pid_path.exists() and pid_path.read_text()))
-            # `top` returns once the spawn has released the directory's lock.
-            fabric.run("top", "--interval=1ms")
             process.send_signal(signal.SIGSTOP)
             wait_until(lambda: ") T " in Path(f"/proc/{process.pid}/stat").read_text())
             os.kill(successor_pid, signal.SIGKILL)
@@ -115,45 +186,32 @@ def test_dead_switch_starts_if_the_action_log_cannot_grow(make_fabric: MakeFabri
     assert fabric.get_switch("tor-0")["state"] == "running"
 
 
-def test_failed_restart_during_a_backoff_returns_to_the_previous_program(
-        supervised_fabric: Fabric) -> None:
+@pytest.mark.parametrize("cause", ["kill", "backoff"])
+@pytest.mark.parametrize("upgrade_count", [0, 1])
+def test_failed_restart_of_a_dead_switch_returns_to_the_previous_program(
+        supervised_fabric: Fabric, cause: str, upgrade_count: int) -> None:
     fabric = supervised_fabric
-    directory = Path(fabric.query("status")["directory"])
-    log_path = directory / "actions.jsonl"
-    killed_pids: set[int] = set()
-
-    # These read files, since slow commands would let the switch's uptime reset its backoff.
-    def list_backoffs() -> list[float]:
-        lines = log_path.read_text().split("\n")[:-1] if log_path.exists() else []
-        return [entry["value"] for entry in map(json.loads, lines) if entry["action"] == "died"]
-
-    def find_live_pid(name: str) -> int:
-        pid = int.from_bytes((directory / f"{name}.lock").read_bytes()[:4], sys.byteorder)
-        return 0 if pid in killed_pids else pid
-
-    def crash_switch(name: str) -> float:
-        """Returns the supervisor's backoff."""
-        pid = wait_until(lambda: find_live_pid(name))
-        death_count = len(list_backoffs())
-        os.kill(pid, signal.SIGKILL)
-        killed_pids.add(pid)
-        return wait_until(lambda: list_backoffs()[death_count:])[0]
-
-    def prolong_backoff() -> bool:
-        """Returns whether tor-0 is in a backoff, which then lasts as long as `maintenance_file`."""
-        fcntl.lockf(maintenance_file, fcntl.LOCK_UN)
-        backoff_s = crash_switch("tor-0")
-        fcntl.lockf(maintenance_file, fcntl.LOCK_SH)
-        # This waits for a respawn that is in progress.
-        subprocess.run(["flock", directory, "true"], check=True)
-        return backoff_s > 0 and fabric.get_switch("tor-0")["state"] == "dead"
-
-    # The supervisor has then also seen the first process of tor-0.
-    crash_switch("agg-1")
-    with open(directory / "tor-0.maintenance", "a+b") as maintenance_file:
-        wait_until(prolong_backoff)
-        install_switch_script(fabric.directory / "suvi",
-                              '[ "$2 $3" = "tor-0 " ] && exit 1; exec "$0.real" "$@"')
-        result = fabric.run("restart", "tor-0", expected_status=3)
+    program = fabric.directory / "suvi-switch"
+    for _ in range(upgrade_count):
+        install_programs(fabric.directory / "new").with_name(program.name).rename(program)
+        fabric.run("restart", "tor-0")
+    inode = program.stat().st_ino
+    if cause == "kill":
+        fabric.run("fault", "kill", "tor-0")
+    else:
+        # No process starts without its configuration, so the backoff grows to 3.2 s.
+        path = Path(fabric.query("status")["directory"], "tor-0.json")
+        path.rename(path.with_suffix(".moved"))
+        os.kill(fabric.get_switch("tor-0")["pid"], signal.SIGKILL)
+        wait_until(lambda: any(row["details"].get("backoff_s", 0) > 3
+                               for row in fabric.query("events", "tor-0")["events"]))
+        path.with_suffix(".moved").rename(path)
+    install_switch_script(fabric.directory / "suvi", """
+[ "$3" = --check ] && exec "$0.real" "$@"
+# This ends a process that the supervisor has started meanwhile, like a successor that then fails.
+[ "$3" = --take-over ] && kill -KILL $(od -An -N4 -td4 "$1/$2.lock")
+exit 1
+""")
+    result = fabric.run("restart", "tor-0", expected_status=3)
     assert "runs its previous program again" in result.stderr
-    assert Path(f"/proc/{fabric.get_switch('tor-0')['pid']}/exe").resolve().suffix == ".real"
+    assert Path(f"/proc/{fabric.get_switch('tor-0')['pid']}/exe").stat().st_ino == inode

@@ -1,9 +1,6 @@
 """A command or the launcher stops in the middle of a maintenance step."""
 
-import contextlib
-import fcntl
 import os
-import re
 import select
 import signal
 import subprocess
@@ -11,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from graph_fabric import get_launcher_pid, start_installed_graph, write_graph
+from graph_fabric import RESTART_SETTINGS, get_launcher_pid, start_installed_graph, write_graph
 from harness import SUVI, Fabric, wait_until
 from installation import install_switch_script
 from namespace_hosts import REQUIRES_ROOT
@@ -22,88 +19,44 @@ pytestmark = REQUIRES_STRACE
 
 
 @pytest.mark.parametrize("signal_name", ["SIGTSTP", "SIGSTOP"])
-def test_supervisor_works_while_a_suspended_command_holds_the_directory_lock(
+def test_supervisor_works_while_a_suspended_command_holds_the_start_lock(
         supervised_fabric: Fabric, signal_name: str) -> None:  # noqa: F811
     fabric = supervised_fabric
-    directory, pid = Path(fabric.query("status")["directory"]), fabric.get_switch("tor-0")["pid"]
-    trace_path, log_path = fabric.directory / "trace", directory / "actions.jsonl"
-    # The signal takes effect when the first flock on the directory has returned. Linux discards
-    # SIGTSTP in an orphaned process group, so the command gets its own.
-    with subprocess.Popen(["strace", "-DD", "-o", trace_path, "-P", directory, "-e", "trace=flock",
-                           "-e", f"inject=flock:signal={signal_name}:when=1", SUVI, "fault",
-                           "restart", "agg-0"], env=fabric.environment, process_group=0) as process:
+    pid, trace_path = fabric.get_switch("tor-0")["pid"], fabric.directory / "trace"
+    # The signal follows the command's own kill of the ToR. Linux discards SIGTSTP in an orphaned
+    # process group, so the command gets its own.
+    with subprocess.Popen(["strace", "--env=ASAN_OPTIONS=detect_leaks=0", "-DD", "-o", trace_path,
+                           "-e", "trace=pidfd_send_signal",
+                           "-e", f"inject=pidfd_send_signal:signal={signal_name}:when=1", SUVI,
+                           "fault", "restart", "tor-0"], env=fabric.environment,
+                          process_group=0) as process:
         try:
-            wait_until(lambda: trace_path.exists() and signal_name in trace_path.read_text())
-            os.kill(pid, signal.SIGKILL)
-            wait_until(lambda: log_path.exists() and "respawn" in log_path.read_text())
+            wait_until(lambda: trace_path.exists() and "SIGKILL" in trace_path.read_text())
+            wait_until(lambda: fabric.get_switch("tor-0")["pid"] not in (pid, None))
         finally:
             process.kill()
 
 
+@pytest.mark.parametrize("command", ["apply", pytest.param("netns", marks=REQUIRES_ROOT)])
 def test_supervisor_works_while_a_traced_command_holds_the_directory_lock(
-        supervised_fabric: Fabric) -> None:  # noqa: F811
+        supervised_fabric: Fabric, command: str) -> None:  # noqa: F811
     fabric = supervised_fabric
     directory, pid = Path(fabric.query("status")["directory"]), fabric.get_switch("tor-0")["pid"]
     trace_path, log_path = fabric.directory / "trace", directory / "actions.jsonl"
+    write_graph(fabric, settings=RESTART_SETTINGS)
+    arguments = ["apply", fabric.topology] if command == "apply" else ["netns", "add", "0"]
     # strace holds the command, as at a breakpoint, when its first flock on the directory returns.
     with subprocess.Popen(["strace", "-o", trace_path, "-P", directory, "-e", "trace=flock",
-                           "-e", "inject=flock:delay_exit=600s:when=1", SUVI, "fault", "restart",
-                           "agg-0"], env=fabric.environment, process_group=0) as process:
+                           "-e", "inject=flock:delay_exit=600s:when=1", SUVI, *arguments],
+                          env=fabric.environment, process_group=0) as process:
         try:
             wait_until(lambda: trace_path.exists() and "DELAYED" in trace_path.read_text())
             os.kill(pid, signal.SIGKILL)
             wait_until(lambda: log_path.exists() and "respawn" in log_path.read_text())
+            [child] = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
+            assert "ShdPnd:\t0000000000000000" in Path(f"/proc/{child}/status").read_text()
         finally:
             os.killpg(process.pid, signal.SIGKILL)
-
-
-@REQUIRES_ROOT
-@pytest.mark.parametrize("version", [1, 2])
-def test_supervisor_kills_the_holder_of_the_directory_lock_only_once_it_is_frozen(
-        make_fabric: MakeFabric, version: int) -> None:
-    fabric = make_fabric()
-    write_graph(fabric)
-    cgroup = fabric.directory / "cgroup"
-    state_path, thawed_text, frozen_text = cgroup / "cgroup.events", "frozen 0\n", "frozen 1\n"
-    if version == 1:
-        if not (match := re.search(":freezer:/(.*)", Path("/proc/self/cgroup").read_text())):
-            pytest.skip("needs the freezer of cgroup version 1")
-        state_path = cgroup / "freezer" / match[1] / "freezer.state"
-        thawed_text, frozen_text = "THAWED\n", "FROZEN\n"
-    state_path.parent.mkdir(parents=True)
-    state_path.write_text(thawed_text)
-    with subprocess.Popen(["unshare", "--mount", "sh", "-c",
-                           'mount --bind "$0" /sys/fs/cgroup && exec "$@"', cgroup, SUVI, "up",
-                           fabric.topology, "--foreground"], env=fabric.environment,
-                          stdout=subprocess.PIPE) as supervisor, contextlib.ExitStack() as stack:
-        stack.callback(supervisor.terminate)
-        assert supervisor.stdout and supervisor.stdout.readline()
-        directory = Path(fabric.query("status")["directory"])
-        holder = stack.enter_context(subprocess.Popen(
-            ["flock", "--no-fork", directory, "sh", "-c", "echo; exec sleep 600"],
-            stdout=subprocess.PIPE))
-        stack.callback(holder.kill)
-        assert holder.stdout and holder.stdout.readline()
-        os.kill(fabric.get_switch("tor-0")["pid"], signal.SIGKILL)
-        with pytest.raises(subprocess.TimeoutExpired):
-            holder.wait(timeout=2)
-        state_path.write_text(frozen_text)
-        assert holder.wait(timeout=30) == -signal.SIGKILL
-        wait_until(lambda: "respawn" in fabric.run("events", "tor-0").stdout)
-
-
-def test_command_waits_while_a_supervisor_bypasses_the_directory_lock(fabric: Fabric) -> None:
-    pid = fabric.get_switch("tor-0-0")["pid"]
-    directory = os.open(fabric.query("status")["directory"], os.O_RDONLY)
-    fcntl.lockf(directory, fcntl.LOCK_SH)
-    with fabric.spawn("fault", "restart", "tor-0-0") as process:
-        try:
-            with pytest.raises(subprocess.TimeoutExpired):
-                process.wait(timeout=1)
-            assert fabric.get_switch("tor-0-0")["pid"] == pid
-        finally:
-            os.close(directory)
-    assert process.returncode == 0
 
 
 def test_previous_program_returns_after_the_launcher_died(make_fabric: MakeFabric) -> None:

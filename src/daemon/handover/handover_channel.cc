@@ -61,17 +61,18 @@ FileDescriptor OpenPeerProcess(const FileDescriptor& socket) {
       CheckSystemCall(static_cast<int>(syscall(SYS_pidfd_open, credentials.pid, 0)), "pidfd_open"));
 }
 
-bool ConsumePermit(const std::string& path) {
-  struct stat status {};
-  return stat(path.c_str(), &status) == 0 &&
-         GetMonotonicTime() < TimePoint(ToDuration(status.st_mtim)) && unlink(path.c_str()) == 0;
-}
-
 }  // namespace
 
-bool OfferState(const FileDescriptor& socket, ProcessState state, const std::string& permit_path) {
+bool IsPermitValid(const std::string& permit_path) {
+  struct stat status {};
+  return stat(permit_path.c_str(), &status) == 0 &&
+         GetMonotonicTime() < TimePoint(ToDuration(status.st_mtim));
+}
+
+bool OfferState(const FileDescriptor& socket, ProcessState state, const std::string& permit_path,
+                Duration ready_timeout) {
   if (!SendMessage(socket, kStateMessage, std::array{WriteStateFile(state)})) return false;
-  if (!WaitForReadyMessage(socket, kReadyTimeout)) return false;
+  if (!WaitForReadyMessage(socket, ready_timeout)) return false;
 
   std::vector<FileDescriptor> descriptors;
   for (HostIoState& port : state.host_ports) {
@@ -83,19 +84,22 @@ bool OfferState(const FileDescriptor& socket, ProcessState state, const std::str
     rest = rest.subspan(count);
   }
   // The kernel discards the descriptors that a limit or a security module denies the successor.
-  if (!descriptors.empty() && !WaitForReadyMessage(socket, kReadyTimeout / 2)) return false;
-  return ConsumePermit(permit_path) && SendMessage(socket, kCommitMessage);
+  if (!descriptors.empty() && !WaitForReadyMessage(socket, ready_timeout / 2)) return false;
+  return IsPermitValid(permit_path) && unlink(permit_path.c_str()) == 0 &&
+         SendMessage(socket, kCommitMessage);
 }
 
 std::optional<ProcessState> RequestState(
-    const std::string& control_socket_path,
+    const std::string& control_socket_path, Duration ready_timeout,
     const std::function<void(const ProcessState&)>& check_state) {
   const FileDescriptor socket(
       CheckSystemCall(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
   CheckSystemCall(ConnectUnixSocket(socket, control_socket_path), "connect to the running switch");
   // Any later message proves that the pid had not been reused.
   const FileDescriptor owner = OpenPeerProcess(socket);
-  const std::string request = nlohmann::json{{"command", "hand_over"}}.dump() + '\n';
+  const std::string request =
+      nlohmann::json{{"command", "hand_over"}, {"ready_timeout_ns", ready_timeout.count()}}.dump() +
+      '\n';
   send(socket.get(), request.data(), request.size(), MSG_NOSIGNAL);
 
   std::deque<FileDescriptor> descriptors;

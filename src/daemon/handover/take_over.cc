@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/errors.h"
 #include "base/system_time.h"
@@ -19,9 +20,6 @@
 
 namespace suvi {
 namespace {
-
-// A stall of the machine can make one attempt time out.
-constexpr int kAttemptCount = 3;
 
 // Tries what could fail after the commit.
 void CheckState(const SwitchConfig& config, CustodyFile* memory, const ProcessState& state) {
@@ -76,17 +74,24 @@ ProcessState TakeOverSwitch(const SwitchConfig& config, const std::string& confi
   const std::string owner_config_file = GetConfigFileName(config.name);
   const SwitchLabel owner_label =
       nlohmann::json::parse(ReadTextFile(owner_config_file)).at("label");
-  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+  // The other racks give up the packets for a ToR that is stopped for hold_timeout.
+  const Duration max_ready_timeout = std::max(kReadyTimeout, config.settings.hold_timeout / 3);
+  for (Duration ready_timeout = kReadyTimeout; IsPermitValid(GetPermitFileName(config.name));) {
+    const TimePoint request_time = GetMonotonicTime();
     std::optional<ProcessState> state = RequestState(
-        GetControlSocketName(owner_label),
+        GetControlSocketName(owner_label), ready_timeout,
         [&](const ProcessState& offered_state) { CheckState(config, memory, offered_state); });
-    if (!state) continue;
-    LockAsOwner(lock_file);
-    std::filesystem::rename(config_file, owner_config_file);
-    return std::move(*state);
+    if (state) {
+      LockAsOwner(lock_file);
+      std::filesystem::rename(config_file, owner_config_file);
+      return std::move(*state);
+    }
+    const Duration attempt_time = GetMonotonicTime() - request_time;
+    // The owner forwards for at least as long as the attempt has stopped it.
+    std::this_thread::sleep_for(std::min(attempt_time, ready_timeout));
+    ready_timeout = std::clamp(2 * attempt_time, ready_timeout, max_ready_timeout);
   }
-  throw OperationError(
-      fmt::format("the handover timed out {} times; is the machine overloaded?", kAttemptCount));
+  throw OperationError("the handover timed out; is the machine overloaded?");
 }
 
 void FinishTakeOver(int lock_file) {

@@ -9,6 +9,7 @@
 #include "daemon/daemon_interface.h"
 #include "daemon/handover/process_state.h"
 #include "daemon/io/descriptor_passing.h"
+#include "daemon/io/process_clock.h"
 #include "daemon/io/process_lock.h"
 
 namespace suvi {
@@ -16,12 +17,12 @@ namespace {
 
 using enum HolderMessageKind;
 
-// Timeouts are counts of waits, so a pause of the caller or of the machine does not end them.
 constexpr int kWaitDurationMs = 10;
-// A holder may have the only copy, and be slow on an overloaded machine.
-constexpr int kMaxWaitCount = 400;
+// In the time of a holder's ProcessClock, so that neither a pause of the caller nor a lack of CPU
+// time ends it. A holder may have the only copy.
+constexpr Duration kHangTimeout = std::chrono::seconds(4);
 // Once the other one has returned entries.
-constexpr int kMaxRedundantWaitCount = 100;
+constexpr Duration kRedundantHangTimeout = std::chrono::seconds(1);
 // A process of a frozen cgroup of version 1 survives SIGKILL.
 constexpr int kExitTimeoutMs = 1000;
 
@@ -58,8 +59,12 @@ class Exchange {
     if (!is_finished_) ResumeHolder();
   }
 
-  void KillUnlessFinished() const {
+  // A holder that answers only later could release the ports of a ToR's next process.
+  void KillIfHung(Duration timeout) {
     if (is_finished_) return;
+    wait_time_ += clock_.Advance(FindLockOwner(GetLockPath(), kOwnerLockOffset));
+    if (wait_time_ < timeout) return;
+    is_finished_ = true;
     PrintWarning(fmt::format("killing {}, which does not answer", GetHolderName(holder_index_)));
     const FileDescriptor pidfd = SignalHolder(SIGKILL);
     if (pidfd.is_open()) WaitForInput(pidfd, kExitTimeoutMs);
@@ -82,26 +87,31 @@ class Exchange {
   const HolderMessage& request_;
   FileDescriptor channel_;
   bool is_finished_ = false;
+  // A frozen cgroup of version 1 has the state D.
+  ProcessClock clock_{"R"};
+  Duration wait_time_{};
 };
 
 HeldEntries RequestFromHolders(const std::filesystem::path& directory,
                                const HolderMessage& request) {
   std::array<Exchange, kHolderCount> exchanges{{{directory, 0, request}, {directory, 1, request}}};
   HeldEntries entries;
-  for (int wait_count = 0;;) {
+  for (;;) {
     std::vector<pollfd> polled;
     for (Exchange& exchange : exchanges) {
       exchange.Advance(entries);
       if (!exchange.is_finished()) polled.push_back({exchange.channel().get(), POLLIN});
     }
-    const bool has_copy = polled.size() < kHolderCount && !entries.empty();
-    if (polled.empty() || wait_count >= (has_copy ? kMaxRedundantWaitCount : kMaxWaitCount)) break;
+    if (polled.empty()) return entries;
     const bool has_event = poll(polled.data(), polled.size(), kWaitDurationMs) > 0;
     const auto is_closed = [](const pollfd& entry) { return (entry.revents & POLLHUP) != 0; };
-    if (!has_event || std::ranges::any_of(polled, is_closed)) ++wait_count;
+    if (has_event && std::ranges::none_of(polled, is_closed)) continue;
+    const bool has_copy = polled.size() < kHolderCount && !entries.empty();
+    for (Exchange& exchange : exchanges) {
+      exchange.Advance(entries);
+      exchange.KillIfHung(has_copy ? kRedundantHangTimeout : kHangTimeout);
+    }
   }
-  for (const Exchange& exchange : exchanges) exchange.KillUnlessFinished();
-  return entries;
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "daemon/io/process_lock.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -20,6 +21,19 @@ constexpr uint32_t kExitingFlag = 4;
 
 FileDescriptor OpenPidfd(pid_t pid) {
   return FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+}
+
+struct OwnerRecord {
+  pid_t pid = 0;
+  uint32_t padding = 0;
+  uint64_t program_device = 0;
+  uint64_t program_inode = 0;
+};
+
+OwnerRecord ReadOwnerRecord(const std::filesystem::path& path) {
+  OwnerRecord record;
+  std::ifstream(path).read(reinterpret_cast<char*>(&record), sizeof record);
+  return record;
 }
 
 }  // namespace
@@ -90,15 +104,24 @@ FileDescriptor SignalLockOwner(const std::filesystem::path& path, off_t offset, 
   return pidfd;
 }
 
-void RecordPid(int lock_file) {
-  const pid_t pid = getpid();
-  CheckSystemCall(static_cast<int>(pwrite(lock_file, &pid, sizeof pid, 0)), "write the lock file");
+ProgramId ReadProgramId(const std::filesystem::path& program) {
+  struct stat status = {};
+  stat(program.c_str(), &status);
+  return {status.st_dev, status.st_ino};
 }
 
-pid_t ReadRecordedPid(const std::filesystem::path& path) {
-  pid_t pid = 0;
-  std::ifstream(path).read(reinterpret_cast<char*>(&pid), sizeof pid);
-  return pid;
+void RecordPid(int lock_file) {
+  const auto [device, inode] = ReadProgramId("/proc/self/exe");
+  const OwnerRecord record{.pid = getpid(), .program_device = device, .program_inode = inode};
+  CheckSystemCall(static_cast<int>(pwrite(lock_file, &record, sizeof record, 0)),
+                  "write the lock file");
+}
+
+pid_t ReadRecordedPid(const std::filesystem::path& path) { return ReadOwnerRecord(path).pid; }
+
+ProgramId ReadRecordedProgramId(const std::filesystem::path& path) {
+  const OwnerRecord record = ReadOwnerRecord(path);
+  return {record.program_device, record.program_inode};
 }
 
 void WaitForExitingOwner(const std::filesystem::path& path) {

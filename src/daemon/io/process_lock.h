@@ -44,10 +44,15 @@ pid_t FindSwitchPid(const std::filesystem::path& path);
 // Returns a pidfd of the process that got `signal_number`, which is not open if there is none.
 FileDescriptor SignalLockOwner(const std::filesystem::path& path, off_t offset, int signal_number);
 
-// Stores the caller's pid at the start of `lock_file`, where it outlasts the lock.
+// The device and the inode of an executable file; zeros if it is unknown.
+using ProgramId = std::pair<uint64_t, uint64_t>;
+ProgramId ReadProgramId(const std::filesystem::path& program);
+
+// Stores the caller's pid and ProgramId at the start of `lock_file`, where they outlast the lock.
 void RecordPid(int lock_file);
-// Returns 0 if no process has done that.
+// Both return zeros if no process has done that.
 pid_t ReadRecordedPid(const std::filesystem::path& path);
+ProgramId ReadRecordedProgramId(const std::filesystem::path& path);
 // Waits for that process if it is killed or exiting. It keeps its lock until it has run and freed
 // its memory, and loses it before its sockets and TAP devices are released.
 void WaitForExitingOwner(const std::filesystem::path& path);

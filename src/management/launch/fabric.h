@@ -14,6 +14,7 @@
 #include "emulation/shared_state.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/launcher.h"
+#include "management/launch/start_lock.h"
 #include "management/launch/wait_until.h"
 #include "management/topology/switch_labels.h"
 
@@ -176,11 +177,12 @@ class Fabric {
   // Throws OperationError, with the switch's own message, if its process has ended.
   void RequireAlive(SwitchId id) const;
   [[nodiscard]] SpawnOptions MakeSpawnOptions(SwitchId id) const;
-  // The fault `restart` or `wipe`, with `program` as the new process. It releases `lock`, which
-  // must be held, before it waits for the start. `previous_program` is as in Launcher::SpawnSwitch.
-  TimePoint RestartSwitch(const Fault& fault, SwitchProgram program, const DirectoryLock& lock,
+  // The fault `restart` or `wipe`, with `program` as the new process. The launcher must be ready.
+  // `lock` is the switch's and held, and is released before the wait for the start.
+  // `previous_program` is as in Launcher::SpawnSwitch.
+  TimePoint RestartSwitch(const Fault& fault, SwitchProgram program, StartLock& lock,
                           const WaitFunction& wait_until,
-                          const std::filesystem::path& previous_program = {}) const;
+                          const PreviousProgram& previous_program = {}) const;
 
  private:
   Fabric(std::filesystem::path directory, Topology topology, std::vector<SwitchId> local_switches,

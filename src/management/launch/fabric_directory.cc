@@ -14,14 +14,15 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <future>
 #include <sstream>
+#include <thread>
 
 #include "base/errors.h"
 #include "base/text_file.h"
 #include "daemon/daemon_interface.h"
-#include "management/launch/lock_holders.h"
+#include "daemon/io/socket_calls.h"
 #include "management/launch/proc_mount.h"
-#include "management/launch/wait_until.h"
 
 namespace suvi {
 namespace {
@@ -32,9 +33,6 @@ constexpr const char* kTmpfsDirectory = "/dev/shm";
 // Containers often limit /dev/shm to 64 MB.
 constexpr const char* kOverflowDirectory = "/tmp";
 constexpr const char* kLinkName = "fabric";
-constexpr const char* kOwnerFileName = "fabric.owner";
-// Most commands hold the DirectoryLock for less time.
-constexpr std::chrono::milliseconds kResumptionInterval{100};
 
 // Returns the device and the inode, or zeros if the file is missing.
 std::string GetFileId(const fs::path& path) {
@@ -207,18 +205,6 @@ void CreateRunDirectory(const fs::path& run_directory) {
   RequireOwnRunDirectory(run_directory);
 }
 
-// A supervisor has this record lock, which is independent of the flock, while it stands in for a
-// killed holder of the DirectoryLock. If that exits meanwhile, the next holder waits.
-void SetBypassLock(const FileDescriptor& directory, bool is_locked) {
-  struct flock lock = {.l_type = static_cast<int16_t>(is_locked ? F_RDLCK : F_UNLCK)};
-  fcntl(directory.get(), F_OFD_SETLK, &lock);
-}
-
-bool HasBypassLock(const FileDescriptor& directory) {
-  struct flock lock = {.l_type = F_WRLCK};
-  return fcntl(directory.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
-}
-
 }  // namespace
 
 std::optional<fs::path> FindFabricDirectory(const fs::path& run_directory) {
@@ -353,42 +339,30 @@ DirectoryLock::DirectoryLock(const fs::path& directory, std::defer_lock_t /*tag*
   if (!descriptor_.is_open() && errno != ENOENT) CheckSystemCall(-1, directory.c_str());
 }
 
-bool DirectoryLock::TryAcquire() const {
+void DirectoryLock::Acquire() const {
   suspension_guard_ = std::make_unique<SuspensionGuard>();
-  if (!descriptor_.is_open()) return true;
-  if (flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) {
-    if (!HasBypassLock(descriptor_)) return true;
-    flock(descriptor_.get(), LOCK_UN);
-  }
-  suspension_guard_.reset();
-  return false;
-}
-
-void DirectoryLock::Acquire() const { WaitForLock(LOCK_EX); }
-
-void DirectoryLock::AcquireShared() const { WaitForLock(LOCK_SH); }
-
-void DirectoryLock::WaitForLock(int operation) const {
-  suspension_guard_ = std::make_unique<SuspensionGuard>();
-  const auto try_lock = [&] {
-    return flock(descriptor_.get(), operation | LOCK_NB) == 0 || errno != EWOULDBLOCK;
-  };
-  LockHolderWatch watch(descriptor_);
-  while (resumes_holders_ && !WaitUntil(kResumptionInterval, try_lock)) {
-    watch.UnblockHolders();
-    SetBypassLock(descriptor_, true);
-    if (watch.AreHoldersKilled()) return;
-    SetBypassLock(descriptor_, false);
-  }
-  while (descriptor_.is_open() && flock(descriptor_.get(), operation) < 0) {
+  while (descriptor_.is_open() && flock(descriptor_.get(), LOCK_EX) < 0) {
     if (errno != EINTR) CheckSystemCall(-1, "flock");
   }
-  while (HasBypassLock(descriptor_)) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
+// Only a blocking call gets its turn while other processes wait in theirs, so a thread makes it.
+// The thread's copy of the descriptor keeps the lock no longer than that call.
+bool DirectoryLock::Acquire(const WaitFunction& wait_until) const {
+  suspension_guard_ = std::make_unique<SuspensionGuard>();
+  if (!descriptor_.is_open() || flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return true;
+  std::promise<void> promise;
+  const std::future<void> result = promise.get_future();
+  std::thread([promise = std::move(promise), copy = DuplicateDescriptor(descriptor_)]() mutable {
+    TEMP_FAILURE_RETRY(flock(copy.get(), LOCK_EX));
+    copy = {};
+    promise.set_value();
+  }).detach();
+  return wait_until([&] { return result.wait_for(Duration::zero()) == std::future_status::ready; });
 }
 
 void DirectoryLock::Release() const {
   flock(descriptor_.get(), LOCK_UN);
-  SetBypassLock(descriptor_, false);
   suspension_guard_.reset();
 }
 

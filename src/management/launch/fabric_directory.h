@@ -14,10 +14,12 @@
 
 #include "base/file_descriptor.h"
 #include "management/launch/suspension_guard.h"
+#include "management/launch/wait_until.h"
 
 namespace suvi {
 
 inline constexpr const char* kManifestFileName = "fabric.manifest";
+inline constexpr const char* kOwnerFileName = "fabric.owner";
 
 // Throws OperationError if `run_directory` belongs to another user, or if the fabric's directory
 // exists but is not private to this user, or if `run_directory` is a copy that may or may not be
@@ -60,23 +62,18 @@ class PendingRunDirectoryFile {
   std::filesystem::path temporary_path_;
 };
 
-// Serializes the operations that start or stop processes. A child inherits the
-// lock until it holds its own, so whoever takes it next finds every switch, even if the parent is
-// killed. While a process holds it, the terminal cannot suspend that process, because a supervisor
-// would then start no switch.
+// Serializes `up`, `down`, and the changes of the stored topology and of hosts' namespaces. No
+// start of a dead switch waits for it; see start_lock.h. A child inherits the lock until it holds
+// its own. The terminal cannot suspend a process that holds it.
 class DirectoryLock {
  public:
   // Blocks until the lock is held or the directory is known to be removed.
   explicit DirectoryLock(const std::filesystem::path& directory);
   DirectoryLock(const std::filesystem::path& directory, std::defer_lock_t);
 
-  // For a supervisor: from now on, a long wait for the lock resumes or kills its suspended holders;
-  // see LockHolderWatch.
-  void EnableHolderResumption() { resumes_holders_ = true; }
   void Acquire() const;
-  // Excludes only the holders of Acquire and TryAcquire. It releases a held lock first.
-  void AcquireShared() const;
-  [[nodiscard]] bool TryAcquire() const;
+  // Returns false if `wait_until` does. The lock must then not be used again.
+  [[nodiscard]] bool Acquire(const WaitFunction& wait_until) const;
   void Release() const;
   // True even if a later fabric has a directory of the same name.
   [[nodiscard]] bool IsDirectoryRemoved() const;
@@ -84,12 +81,9 @@ class DirectoryLock {
   void RequireDirectory() const;
 
  private:
-  void WaitForLock(int operation) const;
-
   // Before descriptor_, so that it outlasts the lock.
   mutable std::unique_ptr<SuspensionGuard> suspension_guard_;
   FileDescriptor descriptor_;
-  bool resumes_holders_ = false;
 };
 
 }  // namespace suvi

@@ -11,7 +11,6 @@
 #include "daemon/daemon_interface.h"
 #include "management/launch/action_log.h"
 #include "management/launch/fabric.h"
-#include "management/launch/fabric_directory.h"
 #include "management/launch/machine.h"
 #include "management/launch/wait_until.h"
 #include "management/topology/name_index.h"
@@ -89,10 +88,14 @@ std::optional<TimePoint> Fabric::ApplyFault(const Fault& fault) const {
       return StopSwitch(fault);
     case FaultAction::kResume:
       return ApplyLoggedFault(fault, [&] { GetProcess(fault.target).SendSignal(SIGCONT); });
-    default:
-      return RestartSwitch(
-          fault, SwitchProgram::kInstalled, DirectoryLock(directory_),
-          [](const auto& has_started) { return WaitUntil(kProcessTimeout, has_started); });
+    default: {
+      Launcher(directory_).RequireReady(CountRequiredDescriptors(topology_, {&fault.target, 1}));
+      StartLock lock(directory_, topology_.switches[fault.target].name);
+      lock.Acquire();
+      return RestartSwitch(fault, SwitchProgram::kInstalled, lock, [](const auto& has_started) {
+        return WaitUntil(kProcessTimeout, has_started);
+      });
+    }
   }
 }
 
@@ -147,13 +150,12 @@ void Fabric::WaitForStop(const Fault& fault, const FileDescriptor& pidfd) const 
   }
 }
 
-TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program,
-                                const DirectoryLock& lock, const WaitFunction& wait_until,
-                                const std::filesystem::path& previous_program) const {
-  lock.RequireDirectory();
+TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program, StartLock& lock,
+                                const WaitFunction& wait_until,
+                                const PreviousProgram& previous_program) const {
+  lock.RequireFabric();
   const SwitchId id = fault.target;
   const Launcher launcher(directory_);
-  launcher.RequireReady(CountRequiredDescriptors(topology_, {&id, 1}));
   // It throws for a switch of another release, which must not be killed.
   const Counter& start_count = GetSharedState(id).counters().start_count;
   // The log comes first, so that a full file system ends no process. It must keep none dead either.

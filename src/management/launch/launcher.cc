@@ -17,6 +17,7 @@
 #include "management/launch/fabric_directory.h"
 #include "management/launch/holder_processes.h"
 #include "management/launch/machine.h"
+#include "management/launch/start_lock.h"
 #include "management/launch/switch_program.h"
 #include "management/launch/wait_until.h"
 
@@ -65,6 +66,51 @@ nlohmann::json SendRequest(const fs::path& directory, const nlohmann::json& requ
       .SendRequest(request);
 }
 
+// Keeps the programs that the switches have run executable, also for one that is dead.
+class SwitchSpawner {
+ public:
+  explicit SwitchSpawner(fs::path directory) : directory_(std::move(directory)) {
+    // `suvi up` spawns the first processes itself.
+    spawned_programs_.Record("", OpenProgramFile(GetSwitchProgramPath(directory_)));
+    for (const std::string& name : SwitchProcess::ListNames(directory_)) {
+      spawned_programs_.Record(name, SwitchProcess(directory_, name).OpenProgram());
+    }
+  }
+
+  // `previous` is empty for the installed program.
+  void SpawnSwitch(const std::string& name, const SpawnOptions& options,
+                   const std::optional<PreviousProgram>& previous) {
+    const SwitchProcess process(directory_, name);
+    FileDescriptor program = previous ? OpenProgram(process, *previous) : FileDescriptor();
+    const bool is_installed = !program.is_open();
+    if (previous && is_installed && !options.successor_config_file.empty()) {
+      throw OperationError(fmt::format("the launcher does not have the program of {}", name));
+    }
+    if (is_installed) program = OpenProgramFile(GetSwitchProgramPath(directory_));
+    replaced_programs_.Record(name, OpenProgram(process, {process.ReadOwnerProgramId()}));
+    spawned_programs_.Record(name, std::move(program));
+    process.Spawn(options, is_installed ? "" : spawned_programs_.FindPath(previous->id));
+  }
+
+ private:
+  [[nodiscard]] FileDescriptor OpenProgram(const SwitchProcess& process,
+                                           const PreviousProgram& program) const {
+    for (const fs::path& path :
+         {replaced_programs_.FindPath(program.id), spawned_programs_.FindPath(program.id),
+          fs::path(fmt::format("/proc/{}/exe", process.GetPid())), program.path}) {
+      FileDescriptor file = OpenProgramFile(path);
+      if (file.is_open() &&
+          ReadProgramId(fmt::format("/proc/self/fd/{}", file.get())) == program.id)
+        return file;
+    }
+    return {};
+  }
+
+  fs::path directory_;
+  RetainedPrograms spawned_programs_;
+  RetainedPrograms replaced_programs_;
+};
+
 }  // namespace
 
 void RunLauncher(const fs::path& directory) {
@@ -80,26 +126,17 @@ void RunLauncher(const fs::path& directory) {
   ControlServer server(temporary_name);
   fs::rename(temporary_name, kSocketName);
 
-  RetainedPrograms previous_programs;
+  SwitchSpawner spawner(directory);
   HolderWatch holders(directory, {0, 1});
   const auto handle_request = [&](const nlohmann::json& request, ControlConnection& connection) {
     if (request.at("command") == "check") {
       RaiseDescriptorLimit(request.at("descriptor_count"));
-    } else if (request.at("command") == "find_previous_program") {
-      return connection.Respond(
-          {{"is_found", !previous_programs.FindPath(request.at("name")).empty()}});
     } else {
-      const std::string name = request.at("name");
-      const SwitchProcess process(directory, name);
+      std::optional<PreviousProgram> previous;
       if (request.at("program") == SwitchProgram::kPrevious) {
-        FileDescriptor program(
-            open(request.value("previous_program", "").c_str(), O_PATH | O_CLOEXEC));
-        if (program.is_open()) previous_programs.Record(name, std::move(program));
-        process.Spawn(request.at("options"), previous_programs.FindPath(name));
-      } else {
-        previous_programs.Record(name, process.OpenProgram());
-        process.Spawn(request.at("options"));
+        previous = {request.at("previous_program_id"), request.at("previous_program")};
       }
+      spawner.SpawnSwitch(request.at("name"), request.at("options"), previous);
     }
     connection.Respond(nlohmann::json::object());
   };
@@ -122,6 +159,21 @@ Launcher::Launcher(const fs::path& directory)
 
 void Launcher::Start(bool creates_session) const {
   if (IsAlive()) return;
+  StartLock lock(directory_, kProcessName);
+  lock.Acquire();
+  lock.RequireFabric();
+  SpawnUnlessAlive(creates_session);
+}
+
+void Launcher::TryStart() const {
+  if (IsAlive()) return;
+  StartLock lock(directory_, kProcessName);
+  if (!lock.TryAcquire()) return lock.ResumeHolder();
+  if (!lock.IsFabricStopped()) SpawnUnlessAlive(/*creates_session=*/true);
+}
+
+void Launcher::SpawnUnlessAlive(bool creates_session) const {
+  if (IsAlive()) return;
   // The soft limit is part of the context, and each command may raise it.
   RaiseDescriptorLimit(0);
   const fs::path context_path = directory_ / kContextFileName;
@@ -139,9 +191,12 @@ void Launcher::Start(bool creates_session) const {
 }
 
 void Launcher::ReplaceContext() const {
+  StartLock lock(directory_, kProcessName);
+  lock.ResumeHolder();
+  lock.Acquire();
   Stop();
   fs::remove(directory_ / kContextFileName);
-  Start();
+  SpawnUnlessAlive(/*creates_session=*/true);
 }
 
 void Launcher::Stop() const {
@@ -156,18 +211,14 @@ void Launcher::RequireReady(size_t descriptor_count) const {
 }
 
 void Launcher::SpawnSwitch(const std::string& name, const SpawnOptions& options,
-                           SwitchProgram program, const fs::path& previous_program) const {
+                           SwitchProgram program, const PreviousProgram& previous_program) const {
   RequireReady(0);
   SendRequest(directory_, {{"command", "spawn"},
                            {"name", name},
                            {"options", options},
                            {"program", program},
-                           {"previous_program", previous_program.string()}});
-}
-
-bool Launcher::HasPreviousProgram(const std::string& name) const {
-  return SendRequest(directory_, {{"command", "find_previous_program"}, {"name", name}})
-      .at("is_found");
+                           {"previous_program_id", previous_program.id},
+                           {"previous_program", previous_program.path}});
 }
 
 std::string Launcher::FindNetworkNamespace() const try {

@@ -66,6 +66,8 @@ size_t KillSwitches(const fs::path& directory) {
 
 // The caller holds the directory's lock.
 size_t RemoveFabric(const fs::path& run_directory, const fs::path& directory) {
+  StartLock start_lock(directory, /*process_name=*/"");
+  start_lock.Acquire();
   SupervisionRecord::Remove(directory);
   const Launcher launcher(directory);
   // The names of TAP devices are those of the fabric's namespace.
@@ -271,19 +273,14 @@ size_t StopFabric(const fs::path& run_directory) {
 
 void SuperviseFabric(Fabric fabric, const fs::path& run_directory,
                      const std::function<bool()>& should_stop) {
-  DirectoryLock lock(fabric.directory(), std::defer_lock);
-  lock.EnableHolderResumption();
-  lock.Acquire();
-  lock.Release();
+  const DirectoryLock lock(fabric.directory(), std::defer_lock);
   NotifyServiceManager();
-  RunningPrograms programs;
-  std::optional<Supervisor> supervisor(std::in_place, fabric, lock, programs);
+  RunningPrograms programs(fabric.directory());
+  std::optional<Supervisor> supervisor(std::in_place, fabric, programs);
   while (!lock.IsDirectoryRemoved() && !should_stop()) {
     if (fabric.IsOutdated()) {
-      lock.AcquireShared();
-      if (!lock.IsDirectoryRemoved()) ReopenFabric(fabric);
-      lock.Release();
-      supervisor.emplace(fabric, lock, programs);
+      ReopenFabric(fabric);
+      supervisor.emplace(fabric, programs);
     }
     supervisor->RespawnDeadProcesses();
     std::this_thread::sleep_for(std::max<Duration>(

@@ -62,11 +62,11 @@ void SupervisionRecord::Remove(const fs::path& directory) {
 std::optional<Fabric> SupervisionRecord::ResumeFabric(const fs::path& run_directory) {
   const std::optional<fs::path> directory = FindFabricDirectory(run_directory);
   if (!directory) return std::nullopt;
-  DirectoryLock lock(*directory, std::defer_lock);
-  lock.EnableHolderResumption();
+  // No switch has this name, so the lock only excludes `suvi down`.
+  StartLock lock(*directory, "fabric+supervisor");
   lock.Acquire();
   const fs::path path = *directory / kRecordFileName;
-  if (lock.IsDirectoryRemoved() || !TryLock(path)) return std::nullopt;
+  if (lock.IsFabricStopped() || !TryLock(path)) return std::nullopt;
 
   std::optional<Fabric> fabric = FindIntactFabric(run_directory);
   if (!fabric) return std::nullopt;

@@ -24,51 +24,46 @@ Duration GetNextBackoff(Duration backoff, const Settings& settings) {
   return std::min(std::clamp(2 * backoff, kMinBackoff, kMaxBackoff), settings.hold_timeout / 4);
 }
 
-// `suvi apply` spawns a new switch itself, once the removed ones have freed their ports.
-bool MayRespawn(const SwitchProcess& process) {
-  return process.WasSpawned() && !process.IsKeptDead() && !process.IsUnderMaintenance();
+void RunOrWarn(const std::function<void()>& step) try {
+  step();
+} catch (const std::exception& error) {
+  PrintWarningUnlessBlocked(error.what());
 }
 
 }  // namespace
 
 void ReopenFabric(Fabric& fabric) try { fabric.Reopen(); } catch (const std::exception& error) {
+  // A later topology, or `suvi down`, has removed a switch's files meanwhile.
+  if (fabric.IsOutdated() || !exists(fabric.directory() / kManifestFileName)) return;
   PrintWarningUnlessBlocked(
       fmt::format("cannot read the applied topology, so its new switches are not supervised: {}",
                   error.what()));
 }
 
-Supervisor::Supervisor(const Fabric& fabric, const DirectoryLock& lock, RunningPrograms& programs)
-    : fabric_(fabric),
-      lock_(lock),
-      programs_(programs),
-      records_(fabric.topology().switches.size()) {}
+Supervisor::Supervisor(const Fabric& fabric, RunningPrograms& programs)
+    : fabric_(fabric), programs_(programs), records_(fabric.topology().switches.size()) {}
 
 void Supervisor::RespawnDeadProcesses() {
-  const Launcher launcher(fabric_.directory());
-  RespawnIf([&] { return !launcher.IsAlive(); }, [&] { launcher.Start(); });
-  for (const SwitchId id : fabric_.local_switches()) {
-    const auto is_dead = [&] {
-      const SwitchProcess process = fabric_.GetProcess(id);
-      const bool is_alive = programs_.Update(fabric_.topology().switches[id].name, process);
-      if (!is_alive && MayRespawn(process)) return true;
-      records_[id].respawn_time.reset();
-      return false;
-    };
-    RespawnIf(is_dead, [&] { HandleDeadSwitch(id, records_[id]); });
-  }
+  RunOrWarn([&] { Launcher(fabric_.directory()).TryStart(); });
+  for (const SwitchId id : fabric_.local_switches()) RunOrWarn([&] { RespawnIfDead(id); });
 }
 
-void Supervisor::RespawnIf(const std::function<bool()>& is_dead,
-                           const std::function<void()>& respawn) const {
-  try {
-    if (!is_dead()) return;
-    // `suvi down` and `suvi fault restart` hold the lock while a process is dead on purpose.
-    lock_.AcquireShared();
-    if (!lock_.IsDirectoryRemoved() && !fabric_.IsOutdated() && is_dead()) respawn();
-  } catch (const std::exception& error) {
-    PrintWarningUnlessBlocked(error.what());
-  }
-  lock_.Release();
+bool Supervisor::NeedsRespawn(SwitchId id) {
+  const SwitchProcess process = fabric_.GetProcess(id);
+  const bool is_alive = programs_.Update(fabric_.topology().switches[id].name, process);
+  // `suvi apply` spawns a new switch itself, once the removed ones have freed their ports.
+  if (!is_alive && process.WasSpawned() && !process.IsKeptDead()) return true;
+  records_[id].respawn_time.reset();
+  return false;
+}
+
+void Supervisor::RespawnIfDead(SwitchId id) {
+  if (!NeedsRespawn(id)) return;
+  // `suvi down` and `suvi fault restart` hold the lock while the switch is dead on purpose.
+  StartLock lock(fabric_.directory(), fabric_.topology().switches[id].name);
+  if (!lock.TryAcquire()) return lock.ResumeHolder();
+  if (lock.IsFabricStopped() || fabric_.IsOutdated() || !NeedsRespawn(id)) return;
+  HandleDeadSwitch(id, records_[id]);
 }
 
 void Supervisor::HandleDeadSwitch(SwitchId id, SwitchRecord& record) const {
@@ -83,7 +78,6 @@ void Supervisor::HandleDeadSwitch(SwitchId id, SwitchRecord& record) const {
     PrintWarningUnlessBlocked(fmt::format(
         "{} died, and starts again in {}{}{}", fabric_.topology().switches[id].name,
         FormatDuration(record.backoff), log_line.empty() ? "" : "; its log ends with: ", log_line));
-    if (!was_stable) programs_.PublishProgram(fabric_.topology().switches[id].name, process);
     LogEvent(id, kDiedAction, record.backoff);
   }
   if (now < *record.respawn_time) return;
@@ -98,14 +92,12 @@ void Supervisor::HandleDeadSwitch(SwitchId id, SwitchRecord& record) const {
 
 // A full file system must not keep a switch from starting.
 void Supervisor::LogEvent(SwitchId id, std::string_view action, Duration backoff) const {
-  try {
+  RunOrWarn([&] {
     fabric_.LogAction({.time = GetMonotonicTime(),
                        .action = std::string(action),
                        .target = id,
                        .value = ToSeconds(backoff)});
-  } catch (const std::exception& error) {
-    PrintWarningUnlessBlocked(error.what());
-  }
+  });
 }
 
 }  // namespace suvi

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "management/launch/fabric.h"
-#include "management/launch/fabric_directory.h"
 #include "management/launch/running_programs.h"
 
 namespace suvi {
@@ -18,11 +17,12 @@ class Supervisor {
   static constexpr std::string_view kDiedAction = "died";
   static constexpr std::string_view kRespawnAction = "respawn";
 
-  // All must outlive the supervisor. `lock` is that of the fabric's directory, and is not held.
-  Supervisor(const Fabric& fabric, const DirectoryLock& lock, RunningPrograms& programs);
+  // Both must outlive the supervisor.
+  Supervisor(const Fabric& fabric, RunningPrograms& programs);
 
   // Checks the launcher and each local switch once, and starts the dead ones whose backoff has
   // passed. A failure is written to standard error, and the start is tried again later.
+  // It waits for no lock.
   void RespawnDeadProcesses();
 
  private:
@@ -35,12 +35,12 @@ class Supervisor {
     std::optional<TimePoint> respawn_time;
   };
 
-  void RespawnIf(const std::function<bool()>& is_dead, const std::function<void()>& respawn) const;
+  bool NeedsRespawn(SwitchId id);
+  void RespawnIfDead(SwitchId id);
   void HandleDeadSwitch(SwitchId id, SwitchRecord& record) const;
   void LogEvent(SwitchId id, std::string_view action, Duration backoff = {}) const;
 
   const Fabric& fabric_;
-  const DirectoryLock& lock_;
   RunningPrograms& programs_;
   // Indexed by SwitchId.
   std::vector<SwitchRecord> records_;

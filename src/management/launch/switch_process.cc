@@ -5,11 +5,9 @@
 #include <sched.h>
 #include <sys/file.h>
 #include <sys/resource.h>
-#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
-#include <fstream>
 
 #include "base/errors.h"
 #include "daemon/daemon_interface.h"
@@ -19,9 +17,6 @@
 
 namespace suvi {
 namespace {
-
-constexpr const char* kMaintenanceExtension = ".maintenance";
-constexpr const char* kLastProgramExtension = ".last-program";
 
 // Shared with the child, which runs in the parent's memory until exec.
 struct ChildContext {
@@ -58,7 +53,7 @@ void ResetSignals() {
 // Returns only on failure, with the name of the operation that failed.
 const char* ExecuteSwitch(const ChildContext& context) {
   if ((context.creates_session ? setsid() : setpgid(0, 0)) < 0) return "create a process group";
-  // The caller's directory lock must stay open until the switch's own lock is held.
+  // The caller's StartLock must stay open until the switch's own lock is held.
   const int opened = open(context.lock_path, O_RDWR | O_CREAT, 0600);
   // Closing any descriptor of the file releases the lock, so it must not be a standard stream's.
   const int lock_descriptor = opened < 0 ? -1 : fcntl(opened, F_DUPFD, STDERR_FILENO + 1);
@@ -179,27 +174,8 @@ FileDescriptor SwitchProcess::OpenProgram() const {
   return FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC));
 }
 
-void SwitchProcess::PublishLastProgram(const std::filesystem::path& program) const {
-  struct stat status = {};
-  if (stat(program.c_str(), &status) != 0) return;
-  std::ofstream(GetPath(kLastProgramExtension))
-      << ReadOwnerPid() << ' ' << program << ' ' << status.st_dev << ' ' << status.st_ino;
-}
-
-FileDescriptor SwitchProcess::OpenLastProgram() const {
-  pid_t owner = 0;
-  std::filesystem::path path;
-  dev_t device = 0;
-  ino_t inode = 0;
-  std::ifstream file(GetPath(kLastProgramExtension));
-  if (!(file >> owner >> path >> device >> inode) || owner != ReadOwnerPid()) return {};
-  FileDescriptor program(open(path.c_str(), O_PATH | O_CLOEXEC));
-  // Another process may have the pid in `path` by now.
-  struct stat status = {};
-  if (fstat(program.get(), &status) != 0 || status.st_dev != device || status.st_ino != inode) {
-    return {};
-  }
-  return program;
+ProgramId SwitchProcess::ReadOwnerProgramId() const {
+  return ReadRecordedProgramId(GetPath(kLockExtension));
 }
 
 void SwitchProcess::SetKeptDead(bool is_kept_dead) const {
@@ -218,23 +194,8 @@ void SwitchProcess::MarkSpawned() const { OpenOrCreate(GetPath(kLockExtension));
 
 bool SwitchProcess::WasSpawned() const { return std::filesystem::exists(GetPath(kLockExtension)); }
 
-FileDescriptor SwitchProcess::BeginMaintenance() const {
-  FileDescriptor file = OpenOrCreate(GetPath(kMaintenanceExtension));
-  struct flock lock = {.l_type = F_RDLCK};
-  CheckSystemCall(fcntl(file.get(), F_SETLK, &lock), "lock the maintenance file");
-  return file;
-}
-
-bool SwitchProcess::IsUnderMaintenance() const {
-  const FileDescriptor file(open(GetPath(kMaintenanceExtension).c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock lock = {.l_type = F_WRLCK};
-  return file.is_open() && fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK &&
-         ReadProcessStat(lock.l_pid).state != 'T' && !IsKillPending(lock.l_pid);
-}
-
 void SwitchProcess::RemoveFiles() const {
-  for (const char* extension : {kLogExtension, kKeptDeadExtension, kMaintenanceExtension,
-                                kLastProgramExtension, kLockExtension}) {
+  for (const char* extension : {kLogExtension, kKeptDeadExtension, kLockExtension}) {
     std::filesystem::remove(GetPath(extension));
   }
 }

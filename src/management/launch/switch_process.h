@@ -55,24 +55,17 @@ class SwitchProcess {
   // Returns a descriptor of the file that the process executes, even if that has been replaced. It
   // is not open if the switch is dead.
   [[nodiscard]] FileDescriptor OpenProgram() const;
-  // Tells commands that the dead switch last ran `program`, a descriptor's path in /proc. Ignores
-  // errors. The caller holds the DirectoryLock.
-  void PublishLastProgram(const std::filesystem::path& program) const;
-  // The result is not open if another process has been the owner since PublishLastProgram, or the
-  // descriptor is gone.
-  [[nodiscard]] FileDescriptor OpenLastProgram() const;
+  // Returns the program of the last process that was the owner.
+  [[nodiscard]] ProgramId ReadOwnerProgramId() const;
   // Returns the pid of the last process that has run the switch program as the owner, or 0. Unlike
   // GetPid, it is never that of a process before its exec, or of a script that wraps the program.
   [[nodiscard]] pid_t ReadOwnerPid() const;
 
-  // A supervisor leaves the switch dead until its first spawn, while it is kept dead, and while a
-  // process that is not suspended holds the descriptor that BeginMaintenance returns.
+  // A supervisor leaves the switch dead until its first spawn, and while it is kept dead.
   void MarkSpawned() const;
   [[nodiscard]] bool WasSpawned() const;
   void SetKeptDead(bool is_kept_dead) const;
   [[nodiscard]] bool IsKeptDead() const;
-  [[nodiscard]] FileDescriptor BeginMaintenance() const;
-  [[nodiscard]] bool IsUnderMaintenance() const;
 
   // Deletes the log and the lock files of a dead switch.
   void RemoveFiles() const;

@@ -1,6 +1,7 @@
 #include "management/launch/switch_program.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <spawn.h>
 #include <sys/auxv.h>
@@ -13,6 +14,7 @@
 #include <csignal>
 #include <cstring>
 #include <memory>
+#include <set>
 
 #include "base/errors.h"
 #include "base/text.h"
@@ -88,6 +90,10 @@ void CheckSwitchProgram(const fs::path& directory, const std::string& switch_nam
                                    program.string(), failure));
 }
 
+FileDescriptor OpenProgramFile(const fs::path& path) {
+  return FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC));
+}
+
 void RetainedPrograms::Record(const std::string& switch_name, FileDescriptor program) {
   programs_.erase(switch_name);
   if (!program.is_open()) return;
@@ -98,9 +104,13 @@ void RetainedPrograms::Record(const std::string& switch_name, FileDescriptor pro
       same != programs_.end() ? same->second : std::make_shared<FileDescriptor>(std::move(program));
 }
 
-fs::path RetainedPrograms::FindPath(const std::string& switch_name) const {
-  const auto entry = programs_.find(switch_name);
-  return entry != programs_.end() ? GetDescriptorPath(*entry->second) : "";
+fs::path RetainedPrograms::FindPath(ProgramId id) const {
+  std::set<const FileDescriptor*> examined_files;
+  for (const auto& [name, file] : programs_) {
+    if (!examined_files.insert(file.get()).second) continue;
+    if (fs::path path = GetDescriptorPath(*file); ReadProgramId(path) == id) return path;
+  }
+  return {};
 }
 
 }  // namespace suvi

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/file_descriptor.h"
+#include "daemon/io/process_lock.h"
 #include "management/launch/wait_until.h"
 
 namespace suvi {
@@ -24,6 +25,9 @@ std::filesystem::path GetSwitchProgramPath(const std::filesystem::path& director
 void CheckSwitchProgram(const std::filesystem::path& directory, const std::string& switch_name,
                         const WaitFunction& wait_until);
 
+// Returns a closed descriptor if `path` cannot be opened.
+FileDescriptor OpenProgramFile(const std::filesystem::path& path);
+
 // Keeps a program of each switch executable, even after an installation has replaced its file.
 // Switches with the same program share a descriptor.
 class RetainedPrograms {
@@ -31,7 +35,7 @@ class RetainedPrograms {
   // Forgets the program of `switch_name` if `program` is not open.
   void Record(const std::string& switch_name, FileDescriptor program);
   // Returns a path that this process and its children can execute; empty if there is none.
-  [[nodiscard]] std::filesystem::path FindPath(const std::string& switch_name) const;
+  [[nodiscard]] std::filesystem::path FindPath(ProgramId id) const;
 
  private:
   std::map<std::string, std::shared_ptr<FileDescriptor>> programs_;

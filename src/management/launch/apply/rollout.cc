@@ -68,11 +68,13 @@ void ReportLossesOfRemovedRacks(const Fabric& previous, const Topology& target) 
 }
 
 // Spawns the switches that have never run. The caller holds the DirectoryLock.
-std::vector<SwitchId> SpawnNewSwitches(const Fabric& fabric) {
+std::vector<SwitchId> SpawnNewSwitches(Transaction& transaction) {
+  const Fabric& fabric = transaction.fabric();
   std::vector<SwitchId> ids;
   for (const SwitchId id : fabric.local_switches()) {
     if (fabric.GetSharedState(id).counters().start_count.Get() != 0) continue;
     ids.push_back(id);
+    const auto lock = transaction.LockStart(fabric.topology().switches[id].name);
     if (fabric.GetProcess(id).IsAlive()) continue;
     Launcher(fabric.directory())
         .SpawnSwitch(fabric.topology().switches[id].name, fabric.MakeSpawnOptions(id),
@@ -263,10 +265,7 @@ void Rollout::Run(const ProgressHandler& on_progress) {
   for (const TapPort& tap : target_.taps) {
     if (const auto config = ReadTorConfig(fabric(), tap.host)) AddListedTap(fabric(), *config, tap);
   }
-  const std::vector<SwitchId> new_switches = SpawnNewSwitches(fabric());
-  // Many namespaces take seconds, for which a supervisor must not wait.
-  lock.AcquireShared();
-  lock.RequireDirectory();
+  const std::vector<SwitchId> new_switches = SpawnNewSwitches(transaction_);
   const bool are_namespaces_complete = ReconcileHostNamespaces(fabric());
   lock.Release();
 
@@ -284,8 +283,6 @@ void Rollout::Run(const ProgressHandler& on_progress) {
   if (!are_namespaces_complete) {
     WaitForAcceptedPackets(transaction_);
     const DirectoryLock namespace_lock = transaction_.LockDirectory();
-    namespace_lock.AcquireShared();
-    namespace_lock.RequireDirectory();
     ReconcileHostNamespaces(fabric());
   }
   if (undone_ != nullptr) WaitForRestoredLinks();
@@ -359,7 +356,7 @@ void Rollout::RemoveUnlistedSwitches(const ProgressHandler& on_progress) const {
     }
   }
   for (const std::string& name : names) {
-    const DirectoryLock lock = transaction_.LockDirectory();
+    const auto lock = transaction_.LockStart(name);
     const SwitchProcess process(directory, name);
     WaitForExit(process.SendSignal(SIGKILL));
     ReleaseHeldPorts(directory, name);
@@ -367,7 +364,7 @@ void Rollout::RemoveUnlistedSwitches(const ProgressHandler& on_progress) const {
     RemoveCustodyFile(directory, name);
     fs::remove(directory / GetConfigFileName(name));
     fs::remove(directory / GetStateFileName(name));
-    lock.Release();
+    lock->Release();
     on_progress(name, "stopped");
   }
 }
@@ -505,8 +502,8 @@ bool Rollout::PrepareHandover(Handover& handover) {
     const bool has_died_in_rollout =
         undone_ != nullptr && undone_->replaced_names_.contains(config.name);
     if (!has_died_in_rollout || process.IsKeptDead()) {
-      handover.replacement.ConfigureDeadSwitch(config);
-      return false;
+      if (handover.replacement.ConfigureDeadSwitch(config)) return false;
+      handover.replacement.RetainProgram();
     }
   } else {
     handover.replacement.RetainProgram();

@@ -11,6 +11,7 @@
 #include "base/text_file.h"
 #include "core/config/values.h"
 #include "daemon/daemon_interface.h"
+#include "management/launch/machine.h"
 #include "management/launch/switch_program.h"
 
 namespace suvi {
@@ -21,15 +22,6 @@ constexpr int kMaxAttemptCount = 5;
 
 WaitFunction MakeWaitFunction(Transaction& transaction) {
   return [&](const auto& condition) { return transaction.WaitUntil(condition); };
-}
-
-// A supervisor shares the lock, so it does not wait for a launcher that is slow to answer.
-DirectoryLock LockForLauncherRequest(Transaction& transaction) {
-  DirectoryLock lock = transaction.LockDirectory();
-  Launcher(transaction.fabric().directory()).Start();
-  lock.AcquireShared();
-  lock.RequireDirectory();
-  return lock;
 }
 
 std::filesystem::path GetPermitPath(const Fabric& fabric, SwitchId id) {
@@ -65,7 +57,8 @@ bool TryHandover(Transaction& transaction, SwitchId id, SwitchProgram program,
   const Fabric& fabric = transaction.fabric();
   const std::string& name = fabric.topology().switches[id].name;
   const SwitchProcess process = fabric.GetProcess(id);
-  const DirectoryLock lock = LockForLauncherRequest(transaction);
+  // No switch has this name, so the lock only keeps `suvi down` from missing the permit.
+  const std::unique_ptr<StartLock> lock = transaction.LockStart("fabric+handover");
   const ProcessStatus owner = process.GetStatus();
   if (owner.state != SwitchState::kRunning) {
     throw OperationError(fmt::format("{} is {}", name, GetName(owner.state)));
@@ -83,7 +76,8 @@ bool TryHandover(Transaction& transaction, SwitchId id, SwitchProgram program,
   bool has_expired = false;
   const auto renew_permit = [&] {
     const TimePoint previous_deadline = std::exchange(deadline, transaction.GetDrainDeadline());
-    SetPermitDeadline(permit_path, deadline);
+    // The successor tries until the permit expires, also if this command is killed.
+    SetPermitDeadline(permit_path, std::min(deadline, GetMonotonicTime() + transaction.timeout()));
     has_expired |= GetMonotonicTime() >= std::min(previous_deadline, deadline);
   };
   bool has_ended = false;
@@ -92,9 +86,9 @@ bool TryHandover(Transaction& transaction, SwitchId id, SwitchProgram program,
     // The owner would refuse an expired permit.
     if (!has_expired) {
       Launcher(fabric.directory())
-          .SpawnSwitch(name, options, program, transaction.previous_programs().FindPath(name));
+          .SpawnSwitch(name, options, program, transaction.GetPreviousProgram(id));
     }
-    lock.Release();
+    lock->Release();
     has_ended = transaction.WaitUntil([&] {
       on_poll();
       renew_permit();
@@ -134,9 +128,7 @@ void RequireUnpaused(const std::filesystem::path& directory, const std::string& 
 void PrepareHandovers(Transaction& transaction, std::span<const SwitchId> ids,
                       size_t descriptor_count, bool uses_installed_program) {
   const Fabric& fabric = transaction.fabric();
-  const DirectoryLock lock = LockForLauncherRequest(transaction);
   Launcher(fabric.directory()).RequireReady(descriptor_count);
-  lock.Release();
   if (uses_installed_program)
     CheckSwitchProgram(fabric.directory(), fabric.topology().switches[ids.front()].name,
                        MakeWaitFunction(transaction));
@@ -163,11 +155,15 @@ void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program
                   transaction.fabric().topology().switches[id].name, kMaxAttemptCount));
 }
 
-void StartDeadSwitch(Transaction& transaction, SwitchId id, SwitchProgram program) {
-  const std::string& name = transaction.fabric().topology().switches[id].name;
-  transaction.fabric().RestartSwitch({.action = FaultAction::kRestart, .target = id}, program,
-                                     transaction.LockDirectory(), MakeWaitFunction(transaction),
-                                     transaction.previous_programs().FindPath(name));
+std::optional<TimePoint> StartDeadSwitch(Transaction& transaction, SwitchId id,
+                                         SwitchProgram program, pid_t failed_pid) {
+  const Fabric& fabric = transaction.fabric();
+  Launcher(fabric.directory()).RequireReady(CountRequiredDescriptors(fabric.topology(), {&id, 1}));
+  const auto lock = transaction.LockStart(fabric.topology().switches[id].name);
+  const pid_t pid = fabric.GetProcess(id).GetPid();
+  if (pid != 0 && pid != failed_pid) return std::nullopt;
+  return fabric.RestartSwitch({.action = FaultAction::kRestart, .target = id}, program, *lock,
+                              MakeWaitFunction(transaction), transaction.GetPreviousProgram(id));
 }
 
 }  // namespace suvi

@@ -31,8 +31,10 @@ void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program
                     const std::filesystem::path& config_file, const std::function<void()>& on_poll,
                     const WaitFunction& wait_for_start);
 
-// Starts `program` as the dead switch `id`, and returns when it has opened its sockets. It kills a
-// process that still runs.
-void StartDeadSwitch(Transaction& transaction, SwitchId id, SwitchProgram program);
+// Starts `program` as the dead switch `id`, and returns the time of the spawn once it has opened
+// its sockets. It kills the process `failed_pid` first. Returns nothing if another process runs,
+// which a supervisor may just have started.
+std::optional<TimePoint> StartDeadSwitch(Transaction& transaction, SwitchId id,
+                                         SwitchProgram program, pid_t failed_pid = 0);
 
 }  // namespace suvi

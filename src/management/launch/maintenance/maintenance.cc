@@ -244,13 +244,7 @@ void RestoreIfAnyDied(Transaction& transaction, const ReplacementTimes& times) t
   for (const auto& [id, time] : times) {
     const SwitchProcess process = transaction.fabric().GetProcess(id);
     if ((process.IsAlive() && !logged_deaths.contains(id)) || process.IsKeptDead()) continue;
-    try {
-      ProcessReplacement(transaction, id).StartProcess(SwitchProgram::kPrevious);
-    } catch (const OperationError&) {
-      // The faulty program may have died again during the handover.
-      if (process.IsAlive()) throw;
-      StartDeadSwitch(transaction, id, SwitchProgram::kPrevious);
-    }
+    ProcessReplacement(transaction, id).StartPreviousProgram();
     message += fmt::format("; {} now runs its previous program again",
                            transaction.fabric().topology().switches[id].name);
   }

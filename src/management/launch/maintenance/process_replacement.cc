@@ -9,6 +9,7 @@
 #include "core/config/values.h"
 #include "daemon/control/switch_config_json.h"
 #include "daemon/daemon_interface.h"
+#include "daemon/holder/holder_protocol.h"
 #include "management/launch/apply/port_changes.h"
 #include "management/launch/maintenance/handover.h"
 #include "management/launch/maintenance/last_path.h"
@@ -22,10 +23,10 @@ namespace {
 constexpr Duration kMinHangTimeout = std::chrono::seconds(1);
 // Ten times the usual cost of recovering a packet from the custody file.
 constexpr Duration kMaxRecoveryTimePerPacket = std::chrono::microseconds(5);
-// A longer gap between two polls is a stall, which may have stopped the switch too.
-constexpr Duration kMaxPollInterval = std::chrono::milliseconds(100);
 // A link's handshake takes fewer settle times than this, each of which includes a round trip.
 constexpr int kHandshakeSettleTimeCount = 4;
+// A supervisor starts a faulty program again at once, and then after growing backoffs.
+constexpr int kMaxRollbackAttemptCount = 5;
 
 // Leaves half of hold_timeout for the start of the previous program.
 Duration GetHangTimeout(const Transaction& transaction, SwitchId id) {
@@ -88,7 +89,7 @@ void RequireRunningProcesses(Transaction& transaction, const ReplacementTimes& t
     const SwitchProcess process = fabric.GetProcess(id);
     if (process.IsAlive()) continue;
     // `suvi fault restart` holds the lock while the switch is dead.
-    const DirectoryLock lock = transaction.LockDirectory();
+    const auto lock = transaction.LockStart(fabric.topology().switches[id].name);
     if (!process.IsKeptDead()) fabric.RequireAlive(id);
   }
   if (const std::set<SwitchId> ids = ListLoggedDeaths(fabric, times); !ids.empty()) {
@@ -103,7 +104,6 @@ ProcessReplacement::ProcessReplacement(Transaction& transaction, SwitchId id)
       name_(fabric_.topology().switches[id].name),
       process_(fabric_.GetProcess(id)),
       state_(fabric_.GetSharedState(id)),
-      maintenance_lock_(process_.BeginMaintenance()),
       previous_pid_(process_.GetPid()),
       previous_neighbors_(ListUpNeighbors(fabric_, id)),
       hang_timeout_(GetHangTimeout(transaction, id)) {
@@ -119,59 +119,106 @@ std::filesystem::path ProcessReplacement::WriteNextConfig(const SwitchConfig& co
   return path;
 }
 
-void ProcessReplacement::ConfigureDeadSwitch(const SwitchConfig& config) const {
-  const DirectoryLock lock = transaction_.LockDirectory();
-  if (process_.IsAlive()) throw OperationError(name_ + " was started by another command");
+bool ProcessReplacement::ConfigureDeadSwitch(const SwitchConfig& config) const {
   const std::filesystem::path path = fabric_.directory() / GetConfigFileName(name_);
-  const std::string previous = ReadTextFile(path);
-  if (previous == FormatSwitchConfigJson(config)) return;
-  std::filesystem::rename(WriteNextConfig(config), path);
+  if (ReadTextFile(path) == FormatSwitchConfigJson(config)) return !process_.IsAlive();
+  const std::filesystem::path next_path = WriteNextConfig(config);
+  const auto lock = transaction_.LockStart(name_);
+  if (process_.IsAlive()) return false;
+  std::filesystem::rename(next_path, path);
   state_.Reconfigure(config);
-}
-
-void ProcessReplacement::RetainProgram() {
-  FileDescriptor previous_program = process_.OpenProgram();
-  if (previous_pid_ == 0 && !previous_program.is_open()) {
-    previous_program = process_.OpenLastProgram();
-    has_last_program_ = previous_program.is_open();
-  }
-  transaction_.previous_programs().Record(name_, std::move(previous_program));
+  return true;
 }
 
 void ProcessReplacement::StartProcess(SwitchProgram program, const SwitchConfig* config) {
   if (program == SwitchProgram::kInstalled) RetainProgram();
-  if (!process_.IsAlive()) {
-    if (config != nullptr) ConfigureDeadSwitch(*config);
-    return StartDeadSwitch(transaction_, id_, program);
+  has_started_installed_program_ = program == SwitchProgram::kInstalled;
+  if (!process_.IsAlive() && (config == nullptr || ConfigureDeadSwitch(*config))) {
+    if (const std::optional<TimePoint> time = StartDeadSwitch(transaction_, id_, program)) {
+      start_time_ = *time;
+      return;
+    }
   }
+  start_time_ = GetMonotonicTime();
+  // A process that a supervisor has just started cannot hand over yet.
+  if (process_.GetPid() != previous_pid_) WatchProcess(Duration::zero());
   HandOverSwitch(
       transaction_, id_, program, config != nullptr ? WriteNextConfig(*config) : "",
       [&] { EndDrainOfLastPath(); },
       [&](const auto& has_started) { return WaitUntil(has_started); });
 }
 
+// The packets for an isolated rack would expire long before the default --timeout.
+Duration ProcessReplacement::GetLinkTimeout() const {
+  return std::max(
+      hang_timeout_,
+      kHandshakeSettleTimeCount * GetSettleTime(fabric_, fabric_.topology().switches[id_].links));
+}
+
 void ProcessReplacement::WaitForLinks() {
+  const std::vector<SwitchId> neighbors = WaitForReachableNeighbors(previous_neighbors_);
+  if (neighbors.empty() || !has_started_installed_program_ || RunsPreviousProgram()) return;
+  // Only the previous program can tell whether these have failed, or the new program has.
+  if (!WaitForAnyLink(neighbors)) {
+    StartProcess(SwitchProgram::kPrevious);
+    if (WaitForAnyLink(neighbors)) {
+      previous_pid_ = process_.GetPid();
+      throw OperationError(fmt::format(
+          "{0} is not ready: its new process had no link to {1}; {0} now runs its previous "
+          "program again",
+          name_, fabric_.topology().switches[neighbors.front()].name));
+    }
+    for (const SwitchId neighbor : neighbors) ForgetNeighbor(neighbor);
+    StartProcess(SwitchProgram::kInstalled);
+  }
+  WaitForLinks();
+}
+
+bool ProcessReplacement::WaitForAnyLink(const std::vector<SwitchId>& neighbors) {
+  const auto has_link = [&] {
+    return ListLostNeighbors(fabric_, id_, neighbors).size() < neighbors.size();
+  };
+  const Duration timeout = GetLinkTimeout();
+  ProcessClock clock;
+  Duration wait_time{};
+  static_cast<void>(WaitUntil([&] {
+    wait_time += clock.Advance(process_.GetPid());
+    return has_link() || wait_time > timeout;
+  }));
+  return has_link();
+}
+
+std::vector<SwitchId> ProcessReplacement::WaitForReachableNeighbors(
+    std::vector<SwitchId> neighbors) {
   const Topology& topology = fabric_.topology();
-  // The packets for an isolated rack would expire long before the default --timeout.
-  const Duration isolation_timeout =
-      std::max(hang_timeout_,
-               kHandshakeSettleTimeCount * GetSettleTime(fabric_, topology.switches[id_].links));
+  const Duration isolation_timeout = GetLinkTimeout();
   const TimePoint start_time = GetMonotonicTime();
-  std::vector<SwitchId> neighbors = previous_neighbors_;
-  TimePoint isolation_time = start_time;
   TimePoint check_time = start_time;
+  ProcessClock clock;
+  Duration isolation_time{};
+  std::vector<SwitchId> unreachable_neighbors;
   static_cast<void>(WaitUntil([&] {
     neighbors = ListLostNeighbors(fabric_, id_, neighbors);
     // Only a process that has a link can tell another machine's failure from its own.
     if (GetMonotonicTime() - check_time >= GetPathCheckInterval(topology.settings) &&
         !ListUpNeighbors(fabric_, id_).empty()) {
+      const std::vector<SwitchId> lost_neighbors = neighbors;
       EraseUnreachableSwitches(fabric_, id_, neighbors);
+      std::ranges::copy_if(lost_neighbors, std::back_inserter(unreachable_neighbors),
+                           [&](SwitchId id) { return std::ranges::count(neighbors, id) == 0; });
       check_time = GetMonotonicTime();
     }
-    if (!IsIsolated()) isolation_time = GetMonotonicTime();
-    return neighbors.empty() || GetMonotonicTime() - isolation_time > isolation_timeout;
+    if (neighbors.empty()) return true;
+    // A handshake also needs the CPU time of a neighbor.
+    const pid_t neighbor_pid =
+        fabric_.IsLocal(neighbors.front()) ? fabric_.GetProcess(neighbors.front()).GetPid() : 0;
+    isolation_time += clock.Advance(process_.GetPid(), {&neighbor_pid, 1});
+    if (!IsIsolated()) isolation_time = {};
+    if (isolation_time <= isolation_timeout) return false;
+    isolated_pid_ = process_.GetPid();
+    return true;
   }));
-  if (neighbors.empty()) return;
+  if (neighbors.empty()) return unreachable_neighbors;
   throw OperationError(fmt::format(
       "{} is not ready: its new process has no link to {} after {:.1f} s", name_,
       topology.switches[neighbors.front()].name, ToSeconds(GetMonotonicTime() - start_time)));
@@ -215,35 +262,42 @@ void ProcessReplacement::WatchProcess(Duration duration, TimePoint start_time) {
 std::string ProcessReplacement::RestorePreviousProgram(const SwitchConfig* config) {
   transaction_.BeginRollback();
   const bool is_unchanged = !process_.HasSuccessor() && process_.GetPid() == previous_pid_;
-  if (process_.IsKeptDead() || (previous_pid_ == 0 ? !has_last_program_ : is_unchanged)) return "";
+  if (process_.IsKeptDead() || (previous_pid_ != 0 && is_unchanged)) return "";
+  if (transaction_.GetPreviousProgram(id_).id == ProgramId()) return "";
   if (IsPaused()) return "; it is paused, and continues with the installed program";
   try {
     StartPreviousProgram(config);
     WaitForLinks();
     WaitForEndOfFallback();
-    if (Launcher(fabric_.directory()).HasPreviousProgram(name_)) {
+    if (RunsPreviousProgram()) {
       return fmt::format("; {} now runs its previous program again", name_);
     }
-    return fmt::format(
-        "; {} runs the installed program, because it or the launcher has died meanwhile", name_);
+    return fmt::format("; {} runs the installed program, because no process has its previous one",
+                       name_);
   } catch (const std::exception& error) {
     return fmt::format("; the return to its previous program did not finish ({})", error.what());
   }
 }
 
 void ProcessReplacement::StartPreviousProgram(const SwitchConfig* config) {
-  const pid_t failed_pid = process_.GetPid();
-  try {
-    // Only a process that runs batches can hand the switch back.
-    WatchProcess(Duration::zero());
-    StartProcess(SwitchProgram::kPrevious, config);
-  } catch (const OperationError&) {
-    if (process_.GetPid() == failed_pid && IsIsolated()) {
-      return StartDeadSwitch(transaction_, id_, SwitchProgram::kPrevious);
+  for (int attempt = 1;; ++attempt) {
+    const pid_t failed_pid = process_.GetPid();
+    try {
+      return StartProcess(SwitchProgram::kPrevious, config);
+    } catch (const OperationError&) {
+      const bool has_same_process = failed_pid != 0 && process_.GetPid() == failed_pid;
+      if (has_same_process && failed_pid == isolated_pid_ && IsIsolated()) {
+        start_time_ = StartDeadSwitch(transaction_, id_, SwitchProgram::kPrevious, failed_pid)
+                          .value_or(start_time_);
+        return;
+      }
+      if (has_same_process || process_.IsKeptDead() || attempt == kMaxRollbackAttemptCount) throw;
     }
-    if (process_.IsAlive() || process_.IsKeptDead()) throw;
-    StartProcess(SwitchProgram::kPrevious, config);
   }
+}
+
+bool ProcessReplacement::RunsPreviousProgram() const {
+  return process_.ReadOwnerProgramId() == transaction_.GetPreviousProgram(id_).id;
 }
 
 bool ProcessReplacement::IsPaused() const {
@@ -261,7 +315,7 @@ bool ProcessReplacement::WaitUntil(const std::function<bool()>& condition, Durat
       std::max(hang_timeout_ + kMinHangTimeout - transaction_.timeout(), Duration::zero());
   return transaction_.WaitUntil(
       [&] {
-        fabric_.RequireAlive(id_);
+        RequireNoDeath();
         KillIfHung();
         EndDrainOfLastPath();
         return condition();
@@ -269,9 +323,24 @@ bool ProcessReplacement::WaitUntil(const std::function<bool()>& condition, Durat
       extra_time);
 }
 
+void ProcessReplacement::RequireNoDeath() {
+  fabric_.RequireAlive(id_);
+  // A supervisor logs a death before it starts the next process.
+  const pid_t pid = process_.GetPid();
+  if (std::exchange(checked_pid_, pid) == pid) return;
+  if (ListLoggedDeaths(fabric_, {{id_, start_time_}}).empty()) return;
+  const std::string cause = process_.ReadLastLogLine();
+  throw OperationError(fmt::format("{} died after its restart{}{}", name_,
+                                   cause.empty() ? "" : "; its log ends with: ", cause));
+}
+
 void ProcessReplacement::KillIfHung() {
-  const TimePoint now = GetMonotonicTime();
-  time_without_batch_ += std::min(now - std::exchange(poll_time_, now), kMaxPollInterval);
+  // A start waits for the exit of the previous process, and for the holders.
+  std::vector<pid_t> awaited_pids = {previous_pid_};
+  for (size_t index = 0; index < kHolderCount; ++index) {
+    awaited_pids.push_back(SwitchProcess(fabric_.directory(), GetHolderName(index)).GetPid());
+  }
+  time_without_batch_ += hang_clock_.Advance(process_.GetPid(), awaited_pids);
   const TimePoint batch_time = state_.service().last_time.Get();
   if (std::exchange(batch_time_, batch_time) != batch_time || IsPaused()) time_without_batch_ = {};
   if (time_without_batch_ < hang_timeout_) return;

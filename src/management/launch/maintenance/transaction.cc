@@ -59,9 +59,32 @@ void Transaction::SleepFor(Duration duration) {
 
 DirectoryLock Transaction::LockDirectory() {
   DirectoryLock lock(fabric().directory(), std::defer_lock);
-  if (!WaitUntil([&] { return lock.TryAcquire(); })) ThrowLockTimeout(timeout_);
-  RequireFabricUp();
+  if (!lock.Acquire([&](const auto& is_held) { return WaitUntil(is_held); })) {
+    ThrowLockTimeout(timeout_);
+  }
+  // Like each wait, this handles stop requests and expired drains.
+  SleepFor(Duration::zero());
   return lock;
+}
+
+std::unique_ptr<StartLock> Transaction::LockStart(const std::string& process_name) {
+  auto lock = std::make_unique<StartLock>(directory_, process_name);
+  if (!WaitUntil([&] { return lock->TryAcquire(); })) ThrowLockTimeout(timeout_);
+  lock->RequireFabric();
+  return lock;
+}
+
+void Transaction::RetainProgram(SwitchId id) {
+  const std::string& name = fabric().topology().switches[id].name;
+  const SwitchProcess process = fabric().GetProcess(id);
+  previous_program_ids_[name] = process.ReadOwnerProgramId();
+  previous_programs_.Record(name, process.OpenProgram());
+}
+
+PreviousProgram Transaction::GetPreviousProgram(SwitchId id) const {
+  const auto entry = previous_program_ids_.find(fabric().topology().switches[id].name);
+  if (entry == previous_program_ids_.end()) return {};
+  return {entry->second, previous_programs_.FindPath(entry->second)};
 }
 
 bool Transaction::Poll(Duration duration, const std::function<bool()>& condition) {

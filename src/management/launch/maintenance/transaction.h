@@ -26,17 +26,19 @@ class Transaction {
   // Keeps another handle valid for as long as a lease can refer to it.
   const Fabric& RetainFabric(Fabric fabric) { return fabrics_.emplace_front(std::move(fabric)); }
   [[nodiscard]] Duration timeout() const { return timeout_; }
-  // What the switches ran before this command upgraded them. The launcher loses its copy if it
-  // dies.
-  [[nodiscard]] RetainedPrograms& previous_programs() { return previous_programs_; }
+  // Makes the program that the local switch `id` runs, or ran last, its previous one. The command
+  // keeps the file open, because the launcher loses its copy if it dies.
+  void RetainProgram(SwitchId id);
+  [[nodiscard]] PreviousProgram GetPreviousProgram(SwitchId id) const;
 
   // Returns false after timeout() + `extra_time`. Like all waits here, it throws OperationError
   // after a stop request.
   [[nodiscard]] bool WaitUntil(const std::function<bool()>& condition, Duration extra_time = {});
   // Sleeps for at most timeout().
   void SleepFor(Duration duration);
-  // Throws OperationError after timeout(), or if the fabric was stopped.
+  // Both throw OperationError after timeout(), or if the fabric was stopped.
   [[nodiscard]] DirectoryLock LockDirectory();
+  [[nodiscard]] std::unique_ptr<StartLock> LockStart(const std::string& process_name);
   // Throws OperationError after `suvi down`, as every wait does.
   void RequireFabricUp() const { directory_handle_.RequireDirectory(); }
   // From now on, waits throw only at a second stop request, or timeout() after the first.
@@ -90,6 +92,7 @@ class Transaction {
   FileDescriptor lock_;
   std::deque<Fabric> fabrics_;
   RetainedPrograms previous_programs_;
+  std::map<std::string, ProgramId> previous_program_ids_;
   std::vector<Lease> leases_;
   // Doubles at each expiry after the first, so that a slow step fits when it is repeated.
   Duration lease_duration_;
