@@ -100,7 +100,9 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [link-scheduler.md](link-scheduler.md) | One scheduler for each link |
 | [backlog-duration.md](backlog-duration.md) | How long a backlog stays one class lower |
 | [classes-at-the-edge.md](classes-at-the-edge.md) | Classes in admission, in the channels and at the host port |
-| [fragments-across-classes.md](fragments-across-classes.md) | Keeping datagrams reassemblable while classes pass each other |
+| [fragments-across-classes.md](fragments-across-classes.md) | Keeping datagrams reassemblable: one order of fragments instead of a gate |
+| [fragment-gate.md](fragment-gate.md) | The gate at the egress that 0.5.0 had, and its rules |
+| [class-changes.md](class-changes.md) | The cost of a flow that changes its class |
 | [packet-runs.md](packet-runs.md) | Runs of a stream host's packets |
 | [run-parts.md](run-parts.md) | Sending a run in parts |
 | [port-classes.md](port-classes.md) | Classes on TAP and stream ports |

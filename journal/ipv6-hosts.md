@@ -78,5 +78,5 @@ Real processes on 4 cores of a machine with a load average near 50.
 | Linux 6.1, emulated | The steering tests and six tests with real hosts pass |
 
 `suvi campaign --variant ipv6` runs a seed of six other variants with half of the flows on IPv6. The family comes from a separate hash, so the existing variants are unchanged.
-Of 5,500 simulated seeds, none lost, repeated or reordered a packet, and three failed otherwise. Seeds 100959 and 102452 waited too long in the [fragment gate](fragments-across-classes.md), the first also without IPv6.
+Of 5,500 simulated seeds, none lost, repeated or reordered a packet, and three failed otherwise. Seeds 100959 and 102452 waited too long in the [fragment gate](fragment-gate.md), the first also without IPv6.
 In seed 100986, a restarted ToR had one packet more in custody than its buffers hold.

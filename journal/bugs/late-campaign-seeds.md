@@ -21,7 +21,7 @@ The earlier request only shortens the time in which the first open row applies. 
 | `stale-state` 7000408 | Every packet is delivered and confirmed, but a transit switch still holds stale copies. It runs once in 12 P and sends two or three in each run, while the ingress has retransmitted 260. Its stalls do not count towards the copies' timeouts | The fabric becomes idle with three times the deadline, and not with twice. 0.4.0 passes this seed. Why the ingress retransmits so often was not established, and no fix was tried |
 | 2000067025 | Three links of a switch go down together. The only other path has a link that has just drained a delay of 15 P, and keeps its grade for 3 P of probation, so acknowledgments take a cut link as the last resort | The campaign checks 6.4 P after the cut. A check at 8, 9 or 10 P passes, so the promise holds. Lowering the grade during probation would flood each run of a slow switch |
 
-In `default` 50982, 95016261, 95018194 and 95026802, the lone packet is a fragment that [waits for an incomplete datagram](../fragments-across-classes.md#the-timeout). `stale-state` 862 and `slow-checks` 50593 were late once, and no longer are.
+In `default` 50982, 95016261, 95018194 and 95026802, the lone packet is a fragment that [waits for an incomplete datagram](../fragment-gate.md#the-timeout). `stale-state` 862 and `slow-checks` 50593 were late once, and no longer are.
 
 - **Test:** `KnownIssueTest.ListedCampaignSeedsMeetTheirDeadlines`.
 

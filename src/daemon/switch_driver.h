@@ -93,10 +93,6 @@ class SwitchDriver final : private SwitchOutput {
   [[nodiscard]] bool IsCapturing() const override { return control_.is_capturing(); }
   void CaptureRecord(PortIndex port, bool is_outgoing, Bytes record) override;
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
-  [[nodiscard]] ClassSet GetUnreadFragmentClasses(HostPortIndex port,
-                                                  HostIndex destination) const override {
-    return hosts_[port].port->GetUnreadFragmentClasses(destination);
-  }
   void CaptureFrame(HostPortIndex port, bool is_outgoing, Bytes frame, size_t packet_count);
   void CaptureBytes(CapturePoint point, bool is_outgoing, Bytes bytes);
 

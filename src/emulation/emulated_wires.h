@@ -40,10 +40,6 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
   }
   [[nodiscard]] PortStatus GetHostPortStatus(HostPortIndex port) const override;
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
-  [[nodiscard]] ClassSet GetUnreadFragmentClasses(HostPortIndex port,
-                                                  HostIndex destination) const override {
-    return output_.GetUnreadFragmentClasses(port, destination);
-  }
 
  private:
   void CountDataRecord(PortIndex port, const Packet& packet);

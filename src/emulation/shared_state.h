@@ -216,7 +216,7 @@ class SharedState {
     Duration delay;
   };
   struct PortState;
-  static constexpr uint64_t kLayoutVersion = 0x08'69'76'75'73;  // "suvi", then 8.
+  static constexpr uint64_t kLayoutVersion = 0x09'69'76'75'73;  // "suvi", then 9.
 
   struct Header {
     uint64_t layout_version;

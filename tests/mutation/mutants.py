@@ -209,9 +209,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "if (context_.now >= GetProbeTime()) loss_timer_.BackOffProbeTimer();"),
     ],
     "discarded_copy_is_resent": [
-        Edit(RECOVERY,
-             "  MarkDiscardedPackets(ack, echoed_send_time, !has_news && has_sent_fragment());",
-             ""),
+        Edit(RECOVERY, "  MarkDiscardedPackets(ack, echoed_send_time);", ""),
     ],
     "duplicates_are_acknowledged": [
         Edit(EGRESS, "  if (active.arrival_count == 0",
@@ -237,7 +235,8 @@ MUTANTS: dict[str, list[Edit]] = {
              "  }"),
     ],
     "ready_packet_bypasses_a_full_resequencer": [
-        Edit(EGRESS, "queued_count == 0) return is_ready;", "queued_count == 0) return false;"),
+        Edit(EGRESS, "return is_ready && active.channel->queued_count == 0;",
+             "return false && is_ready;"),
     ],
     "fragment_waits_for_earlier_packets": [
         Edit(CHANNEL, "header.is_fragment = packet.is_fragment;", ""),
@@ -331,10 +330,6 @@ MUTANTS: dict[str, list[Edit]] = {
     ],
     "recovery_reuses_no_sequence": [
         Edit(RESTORE, "GetRestartSequence(custody)", "1"),
-    ],
-    "closed_sequence_gap_reuses_no_sequence": [
-        Edit("core/transport/ingress_fragments.cc", "std::max(sent_end, reported_end)",
-             "sent_end + 0 * reported_end"),
     ],
     "restored_predecessor_stands_for_all_below_it": [
         Edit("core/transport/resequencer.h", "predecessor < restored_end_", "false"),

@@ -102,8 +102,6 @@ struct SwitchLimits {
   size_t ack_buffer;
   // For the records without a next hop, which all links' queues may hand over at once.
   size_t unrouted_buffer;
-  // Beyond egress_buffer, for the packets of channels whose earlier ones the FragmentGate holds.
-  static constexpr size_t kGateReserve = 1024;
   // Replies of the gateway that can wait for one host.
   static constexpr size_t kGatewayBuffer = 64;
   // Records that have reached a ToR before their ready time.

@@ -184,7 +184,7 @@ void Edge::Inspect(SwitchView& view) const {
     const auto port = static_cast<HostPortIndex>(index);
     view.host_ports.push_back({port, host_ports_[port].is_connected(),
                                ingress_.ledger().CountIngressPackets(port),
-                               egress_.GetPacketCount(port), egress_.HasUsedReserve(port)});
+                               egress_.GetPacketCount(port)});
   }
   ingress_.ForEachChannel([&](const IngressChannel& channel) {
     if (channel.IsIdle()) return;

@@ -18,11 +18,6 @@ class HostLinks {
   virtual TimePoint ScheduleFrame(HostPortIndex port, size_t frame_size, TimePoint ready_time) = 0;
   // As SwitchOutput::WriteFrames.
   virtual size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) = 0;
-  // As in SwitchOutput.
-  [[nodiscard]] virtual ClassSet GetUnreadFragmentClasses(HostPortIndex /*port*/,
-                                                          HostIndex /*destination*/) const {
-    return 0;
-  }
 };
 
 }  // namespace suvi

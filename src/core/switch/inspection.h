@@ -44,7 +44,6 @@ struct HostPortView {
   bool is_connected;
   size_t ingress_packets;  // Accepted from this host and still in custody.
   size_t egress_packets;   // Waiting for this host, or for their predecessors.
-  bool has_used_gate_reserve = false;
 };
 
 // A channel that has packets in custody.

@@ -27,13 +27,6 @@ class SwitchOutput {
   // that was not, so a driver that wrote part of it only has to remember the offset. The driver
   // must not call into the switch from here.
   virtual size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) = 0;
-
-  // The classes in which the host has sent a fragment for `destination` that the switch has not
-  // taken yet, as far as the driver can tell.
-  [[nodiscard]] virtual ClassSet GetUnreadFragmentClasses(HostPortIndex /*port*/,
-                                                          HostIndex /*destination*/) const {
-    return 0;
-  }
 };
 
 }  // namespace suvi

@@ -156,14 +156,13 @@ class AdmissionLedger {
     packet.scan_index = scan_index_;
     AddToPort(packet, 1);
   }
-  // Whether the class takes a packet that the host has sent in another. It need not be unpaused.
-  [[nodiscard]] bool CanFollow(HostPortIndex index, TrafficClass traffic_class) const {
-    return ports_[index].buffers[traffic_class].ingress_size() <
-           kFollowerFactor * limits_.ingress_buffer_size;
-  }
-  // For a packet that is charged only to its port.
+  // For a packet that is charged only to its port. A lower class takes it even while paused, and a
+  // higher one is never paused by it.
   bool TryChangeClass(Packet& packet, TrafficClass traffic_class) {
-    if (!CanFollow(packet.source_port, traffic_class)) return false;
+    const size_t max_size = traffic_class < packet.traffic_class
+                                ? limits_.ingress_buffer_size / 2
+                                : kFollowerFactor * limits_.ingress_buffer_size;
+    if (ports_[packet.source_port].buffers[traffic_class].ingress_size() >= max_size) return false;
     AddToPort(packet, -1);
     packet.traffic_class = traffic_class;
     AddToPort(packet, 1);

@@ -3,39 +3,45 @@
 #include <netinet/in.h>
 
 #include "core/transport/fragment_flow_table.h"
-#include "core/transport/sender_queue.h"
 
 namespace suvi {
 namespace {
 
-// The key of a flow is its hash. The orphans of a host port and protocol have a key above all
-// hashes, and so do its other packets. IPv6 counts as one protocol, since the first extension
-// header can differ within a flow.
-uint64_t GetProtocolKey(const Packet& packet, bool is_for_orphans) {
-  return uint64_t{is_for_orphans ? 2U : 1U} << 32 | uint64_t{packet.source_port} << 8 |
-         (IsIpv6(packet.ip_packet()) ? uint8_t{IPPROTO_IPV6} : GetNextHeader(packet.ip_packet()));
+// The kinds of set, in the highest bits of a key. kPortQueue is only a key of queues_.
+enum class KeyKind : uint8_t { kFlow, kProtocol, kOrphans, kFragments, kPortQueue };
+
+constexpr uint64_t MakeKey(KeyKind kind, HostPortIndex port, uint32_t value = 0) {
+  return uint64_t{static_cast<uint8_t>(kind)} << 48 | uint64_t{port} << 32 | value;
 }
 
-// Of the fragments of one host port and class.
+constexpr uint64_t kFirstPortQueueKey = MakeKey(KeyKind::kPortQueue, 0);
+
+uint64_t GetFlowSetKey(const Packet& packet) {
+  return MakeKey(KeyKind::kFlow, packet.source_port, packet.flow_hash);
+}
+
+// Of the orphans of the packet's protocol, or of its other packets. IPv6 counts as one protocol,
+// since the first extension header can differ within a flow.
+uint64_t GetProtocolKey(const Packet& packet, bool is_for_orphans) {
+  return MakeKey(
+      is_for_orphans ? KeyKind::kOrphans : KeyKind::kProtocol, packet.source_port,
+      IsIpv6(packet.ip_packet()) ? uint8_t{IPPROTO_IPV6} : GetNextHeader(packet.ip_packet()));
+}
+
 uint64_t GetFragmentKey(const Packet& packet) {
-  return uint64_t{3} << 32 | uint64_t{packet.source_port} << 8 | packet.traffic_class;
+  return MakeKey(KeyKind::kFragments, packet.source_port);
 }
 
 bool IsOrphan(const Packet& packet) {
   return packet.is_fragment && packet.flow_hash == kOrphanFlowHash;
 }
 
-std::tuple<Ipv4Address, TrafficClass, HostPortIndex> GetCountKey(const Packet& fragment) {
-  return {GetSourceAddress(fragment.ip_packet()).ipv4(), fragment.traffic_class,
-          fragment.source_port};
-}
-
 // Visits the keys of the sets that `packet` belongs to.
 template <typename Visitor>
 void ForEachOwnKey(const Packet& packet, Visitor visit) {
   visit(GetProtocolKey(packet, /*is_for_orphans=*/IsOrphan(packet)));
-  if (!IsOrphan(packet)) visit(packet.flow_hash);
-  if (packet.is_fragment) visit(GetFragmentKey(packet));
+  if (!IsOrphan(packet)) visit(GetFlowSetKey(packet));
+  if (packet.is_ipv4_fragment()) visit(GetFragmentKey(packet));
 }
 
 }  // namespace
@@ -45,10 +51,33 @@ ClassOrder::Entry* ClassOrder::FindEntry(uint64_t key) {
   return entry != entries_.end() ? &entry->second : nullptr;
 }
 
+template <typename Predicate>
+bool ClassOrder::HasConflict(const Packet& packet, Predicate predicate) {
+  const auto test = [&](uint64_t key) {
+    const Entry* entry = FindEntry(key);
+    return entry != nullptr && predicate(*entry);
+  };
+  return test(GetProtocolKey(packet, /*is_for_orphans=*/true)) ||
+         test(IsOrphan(packet) ? GetProtocolKey(packet, /*is_for_orphans=*/false)
+                               : GetFlowSetKey(packet)) ||
+         (packet.is_ipv4_fragment() && test(GetFragmentKey(packet)));
+}
+
+// Each change of class takes a round trip, so none begins while an earlier one waits. Fragments of
+// different flows meet here, and one of a higher class takes the others up instead of following.
 TrafficClass ClassOrder::ChooseClass(const Packet& packet) {
-  Entry* entry = packet.is_fragment ? nullptr : FindEntry(packet.flow_hash);
+  Entry* flow = IsOrphan(packet) ? nullptr : FindEntry(GetFlowSetKey(packet));
+  Entry* fragments = packet.is_ipv4_fragment() ? FindEntry(GetFragmentKey(packet)) : nullptr;
+  Entry* entry = fragments != nullptr ? fragments : flow;
   if (entry == nullptr) return packet.traffic_class;
-  if (entry->last_class != packet.traffic_class && entry->follower_count++ < kMaxFollowerCount) {
+  uint32_t max_count = kMaxFollowerCount;
+  if (fragments != nullptr) {
+    max_count = entry->last_class < packet.traffic_class ? kMaxFragmentFollowerCount : 0;
+    // The flow's whole packets stay with its fragments.
+    if (flow != nullptr) flow->follower_count = 0;
+  }
+  if (entry->last_class != packet.traffic_class &&
+      (entry->has_waiting_packets() || entry->follower_count++ < max_count)) {
     return entry->last_class;
   }
   entry->follower_count = 0;
@@ -56,55 +85,30 @@ TrafficClass ClassOrder::ChooseClass(const Packet& packet) {
 }
 
 bool ClassOrder::TryActivate(Packet* packet) {
-  bool must_wait = false;
-  const std::array keys = {
-      GetProtocolKey(*packet, /*is_for_orphans=*/true),
-      IsOrphan(*packet) ? GetProtocolKey(*packet, /*is_for_orphans=*/false) : packet->flow_hash,
-      GetFragmentKey(*packet)};
-  for (const uint64_t key : std::span(keys).first(packet->is_fragment ? 3 : 2)) {
-    Entry* entry = FindEntry(key);
-    if (entry == nullptr) continue;
-    PerClass<uint32_t> other_counts = entry->active_counts;
-    other_counts[packet->traffic_class] = 0;
-    const bool has_other_class = other_counts != PerClass<uint32_t>{};
-    entry->is_awaited |= has_other_class;
-    must_wait |= has_other_class || entry->waiting_count > 0;
-  }
-  if (!must_wait) {
-    Activate(*packet);
-    return true;
-  }
+  const bool must_wait = HasConflict(*packet, [&](const Entry& entry) {
+    return entry.has_waiting_packets() || entry.HasOtherActiveClass(packet->traffic_class);
+  });
+  must_wait ? AddWaitingPacket(packet) : Activate(*packet);
+  return !must_wait;
+}
+
+// No orphan can become active while a flow of its protocol has a queue.
+void ClassOrder::AddWaitingPacket(Packet* packet) {
+  const bool uses_port_queue =
+      packet->is_ipv4_fragment() || IsOrphan(*packet) ||
+      entries_.contains(GetProtocolKey(*packet, /*is_for_orphans=*/true)) ||
+      HasConflict(*packet, [](const Entry& entry) { return entry.port_queue_count > 0; });
   ForEachOwnKey(*packet, [&](uint64_t key) {
     Entry& entry = entries_[key];
-    ++entry.waiting_count;
+    ++(uses_port_queue ? entry.port_queue_count : entry.flow_queue_count);
     entry.last_class = packet->traffic_class;
   });
-  waiting_.PushBack(packet);
-  return false;
-}
-
-std::map<uint32_t, uint32_t> ClassOrder::GetFragmentBits(const AddressPlan& addresses) const {
-  std::map<uint32_t, uint32_t> bits;
-  for (const auto& [key, count] : fragment_counts_) {
-    const auto& [address, traffic_class, port] = key;
-    const HostIndex source = FindSender(addresses, IpAddress(address));
-    bits[GetFragmentGroup(source)] |= GetFragmentBit(source, traffic_class);
-  }
-  return bits;
-}
-
-std::map<PortAndOwner, ClassSet> ClassOrder::GetFragmentClasses(
-    const AddressPlan& addresses) const {
-  std::map<PortAndOwner, ClassSet> classes;
-  for (const auto& [key, count] : fragment_counts_) {
-    const auto& [address, traffic_class, port] = key;
-    classes[{port, FindSender(addresses, IpAddress(address))}] |= GetClassBit(traffic_class);
-  }
-  return classes;
+  queues_[uses_port_queue ? MakeKey(KeyKind::kPortQueue, packet->source_port)
+                          : GetFlowSetKey(*packet)]
+      .PushBack(packet);
 }
 
 void ClassOrder::Activate(const Packet& packet) {
-  if (packet.is_ipv4_fragment()) ++fragment_counts_[GetCountKey(packet)];
   ForEachOwnKey(packet, [&](uint64_t key) {
     Entry& entry = entries_[key];
     ++entry.active_counts[packet.traffic_class];
@@ -113,33 +117,66 @@ void ClassOrder::Activate(const Packet& packet) {
 }
 
 void ClassOrder::Deactivate(const Packet& packet) {
-  if (packet.is_ipv4_fragment() && --fragment_counts_.at(GetCountKey(packet)) == 0) {
-    fragment_counts_.erase(GetCountKey(packet));
-  }
   ForEachOwnKey(packet, [&](uint64_t key) {
     Entry& entry = entries_.at(key);
     if (--entry.active_counts[packet.traffic_class] > 0) return;
-    has_changed_ |= std::exchange(entry.is_awaited, false);
+    has_changed_ |= !queues_.empty();
+    if (entry.flow_queue_count > 0 && key == GetFlowSetKey(packet)) changed_flows_.push_back(key);
     if (entry.empty()) entries_.erase(key);
   });
 }
 
-void ClassOrder::RemoveWaitingCount(const Packet& packet) {
-  ForEachOwnKey(packet, [&](uint64_t key) {
+Packet* ClassOrder::PopWaitingPacket(Queues::iterator queue, bool is_activated) {
+  ++thread_work_count.scanned_entries;
+  Packet* packet = queue->second.PopFront();
+  ForEachOwnKey(*packet, [&](uint64_t key) {
     Entry& entry = entries_.at(key);
-    --entry.waiting_count;
+    --(queue->first >= kFirstPortQueueKey ? entry.port_queue_count : entry.flow_queue_count);
+    if (is_activated) ++entry.active_counts[packet->traffic_class];
     if (entry.empty()) entries_.erase(key);
   });
+  return packet;
+}
+
+ClassOrder::Queues::iterator ClassOrder::TakeFromQueue(Queues::iterator queue,
+                                                       PacketQueue& packets) {
+  // The conflicting packets in flows' queues are older than those in the port's.
+  const auto is_blocking = [&](const Entry& entry) {
+    return entry.HasOtherActiveClass(queue->second.front()->traffic_class) ||
+           (queue->first >= kFirstPortQueueKey && entry.flow_queue_count > 0);
+  };
+  while (!queue->second.empty() && packets.size() < kMaxBatchPacketCount &&
+         !HasConflict(*queue->second.front(), is_blocking)) {
+    packets.PushBack(PopWaitingPacket(queue, /*is_activated=*/true));
+  }
+  return queue->second.empty() ? queues_.erase(queue) : std::next(queue);
 }
 
 PacketQueue ClassOrder::TakeReadyPackets() {
-  PacketQueue ready;
-  waiting_.ForEach([&](const Packet& packet) { RemoveWaitingCount(packet); });
-  std::exchange(waiting_, {}).Drain([&](Packet* packet) {
-    if (TryActivate(packet)) ready.PushBack(packet);
-  });
-  has_changed_ = false;
-  return ready;
+  PacketQueue packets;
+  for (; !changed_flows_.empty(); changed_flows_.pop_front()) {
+    const auto queue = queues_.find(changed_flows_.front());
+    if (queue != queues_.end()) TakeFromQueue(queue, packets);
+    if (packets.size() == kMaxBatchPacketCount) return packets;
+  }
+  for (auto queue = queues_.lower_bound(kFirstPortQueueKey); queue != queues_.end();)
+    queue = TakeFromQueue(queue, packets);
+  has_changed_ = packets.size() == kMaxBatchPacketCount;
+  return packets;
+}
+
+PacketQueue ClassOrder::ExtractWaitingPackets(const std::function<bool(const Packet&)>& predicate) {
+  PacketQueue packets;
+  for (auto queue = queues_.begin(); queue != queues_.end();) {
+    const size_t old_count = packets.size();
+    while (!queue->second.empty() && predicate(*queue->second.front()))
+      packets.PushBack(PopWaitingPacket(queue, /*is_activated=*/false));
+    if (packets.size() > old_count && queue->first < kFirstPortQueueKey)
+      changed_flows_.push_back(queue->first);
+    queue = queue->second.empty() ? queues_.erase(queue) : std::next(queue);
+  }
+  has_changed_ |= !packets.empty();
+  return packets;
 }
 
 }  // namespace suvi

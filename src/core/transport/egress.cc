@@ -102,12 +102,7 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
     DiscardHeld(key, active.window.AdvanceBase(header.base));
   }
   if (header.is_ack_request) {
-    if (header.is_recall) {
-      SealChannel(active, header);
-    } else if (const auto& gate = ports_[key.port].gate) {
-      gate->RecordFragmentBits(key.source_rack, key.traffic_class, header.sequence - header.base,
-                               header.flow_hash);
-    }
+    if (header.is_recall) SealChannel(active, header);
     ScheduleAck(active, context_.now);
     return true;
   }
@@ -146,7 +141,6 @@ void Egress::RetireOwner(EgressChannelKey key) {
   Port& port = ports_[key.port];
   if (!has_queued_packets) return;
   while (Packet* packet = PopScheduledPacket(key.port)) port.first_packets.PushBack(packet);
-  if (port.gate != nullptr) port.gate->RemoveRack(key.source_rack, port.first_packets);
 }
 
 // Returns false, and changes nothing, if the log has no space for the window of `owner`.
@@ -237,7 +231,7 @@ bool Egress::ReserveLogSpace() {
 }
 
 // Copies that wait for others may fill the buffer, so it admits one packet of each channel that is
-// ready. That can be the one for which the gate waits.
+// ready.
 bool Egress::TryAdmit(const ActiveChannel& active, const DataHeader& header, bool is_ready) {
   const size_t packet_count = GetBuffer(active.key).packet_count;
   if (packet_count < context_.limits.egress_buffer) return true;
@@ -245,12 +239,7 @@ bool Egress::TryAdmit(const ActiveChannel& active, const DataHeader& header, boo
   const uint64_t oldest = active.window.cumulative();
   if ((header.part && header.sequence != oldest) || active.window.FindPartialRun(oldest) != nullptr)
     return false;
-  if (!is_ready || active.channel->queued_count == 0) return is_ready;
-  const bool uses_reserve =
-      packet_count < context_.limits.egress_buffer + SwitchLimits::kGateReserve &&
-      active.channel->queued_count == CountGatePackets(active.key).entry_count;
-  ports_[active.key.port].has_used_reserve |= uses_reserve;
-  return uses_reserve;
+  return is_ready && active.channel->queued_count == 0;
 }
 
 void Egress::DiscardPartialRun(ActiveChannel& active, uint64_t sequence) {
@@ -409,27 +398,14 @@ void Egress::ReleasePackets() {
 
 Packet* Egress::PopScheduledPacket(HostPortIndex port) {
   Port& state = ports_[port];
-  while (true) {
-    const ClassSet gate_classes = state.GetGateClasses();
-    const ClassSet classes = state.waiting_classes | gate_classes;
-    if (classes == 0) return nullptr;
-    const TrafficClass traffic_class = state.scheduler.Select(classes);
-    Packet* packet = nullptr;
-    if ((gate_classes & GetClassBit(traffic_class)) != 0) {
-      packet = state.gate->PopPacket(traffic_class);
-    } else {
-      SenderQueue& queue = state.buffers[traffic_class].queue;
-      packet = queue.Pop();
-      if (queue.empty()) state.waiting_classes &= ~GetClassBit(traffic_class);
-      if (packet->is_fragment && state.gate == nullptr) {
-        state.gate = std::make_unique<FragmentGate>(context_, port);
-      }
-      if (state.gate != nullptr && !state.gate->TryPass(packet)) continue;
-    }
-    state.scheduler.Charge(traffic_class, packet->ip_size, classes,
-                           context_.classes.minimum_shares);
-    return packet;
-  }
+  const ClassSet classes = state.waiting_classes;
+  if (classes == 0) return nullptr;
+  const TrafficClass traffic_class = state.scheduler.Select(classes);
+  SenderQueue& queue = state.buffers[traffic_class].queue;
+  Packet* packet = queue.Pop();
+  if (queue.empty()) state.waiting_classes &= ~GetClassBit(traffic_class);
+  state.scheduler.Charge(traffic_class, packet->ip_size, classes, context_.classes.minimum_shares);
+  return packet;
 }
 
 Packet* Egress::PopPacket(HostPortIndex port) {
@@ -448,7 +424,6 @@ bool Egress::DiscardIfAbandoned(HostPortIndex port, Packet* packet) {
                                   ? channel.GetWritableBegin()
                                   : log_.GetReplacedRecord(key, packet->owner).GetWritableBegin();
   if (packet->sequence >= cumulative) return false;
-  if (packet->is_fragment) ports_[port].gate->FinishFragment(*packet);
   replaced_packets_.erase({&channel, packet->owner, packet->sequence});
   --channel.queued_count;
   AddPacketCount(key, -packet->packet_count);
@@ -487,7 +462,6 @@ void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
   }
   --channel.queued_count;
   AddPacketCount(key, -packet->packet_count);
-  if (packet->is_fragment) ports_[port].gate->FinishFragment(*packet);
   ++ports_[port].progress_count;
   ++ports_[port].write_count;
   context_.counters.host_classes[port][key.traffic_class].received.Record(packet->ip_size,
@@ -532,12 +506,8 @@ uint32_t Egress::GetGrant(EgressChannelKey key) {
   if (!ports_[key.port].is_connected) return 0;
   const Buffer& buffer = GetBuffer(key);
   const size_t total = context_.limits.egress_grant;
-  const size_t grant =
-      std::max(total / buffer.active_channel_count, total - std::min(total, buffer.packet_count));
-  // What the gate holds of one source leaves the grant to the others, while there is room.
-  const size_t room =
-      context_.limits.egress_buffer - std::min(buffer.packet_count, context_.limits.egress_buffer);
-  return grant + std::min(CountGatePackets(key).packet_count, room);
+  return std::max(total / buffer.active_channel_count,
+                  total - std::min(total, buffer.packet_count));
 }
 
 void Egress::SendReport(ActiveChannel& active) {
@@ -565,10 +535,7 @@ void Egress::SendReport(ActiveChannel& active) {
         (std::exchange(active.queue_delay_sum, 0) + ack.arrival_count / 2) / ack.arrival_count;
   }
   ack.echoed_timestamp = active.newest_timestamp;
-  const uint64_t begin =
-      !ack.is_sealed && CountGatePackets(active.key).entry_count > 0 ? active.report_begin : 0;
-  const uint64_t end = active.window.FillReport(ack, begin);
-  active.report_begin = end > begin ? end : 0;
+  active.window.FillReport(ack);
   active.change_count = 0;
   active.ack_time = kNever;
   SendAck(active.key.source_rack, ack);
@@ -582,53 +549,7 @@ void Egress::SendAck(RackId destination, const Ack& ack) {
   router_.SendControl(packet);
 }
 
-// Only a request ends a wait of the gate, and a ToR that no longer has the held packets sends none.
-void Egress::PollSilentChannels(HostPortIndex port) {
-  FragmentGate& gate = *ports_[port].gate;
-  for (const auto& [rack, traffic_class] : gate.ListHeldChannels()) {
-    const Channel& channel = GetChannel({rack, port, traffic_class});
-    const Incarnation advertised =
-        rack < context_.config.addresses.rack_count() ? router_.GetIncarnation(rack) : 0;
-    if (channel.active != nullptr &&
-        (advertised == 0 || context_.now - channel.active->arrival_time <
-                                kSilentChannelPeriods * context_.limits.probe_period)) {
-      continue;
-    }
-    if (channel.active != nullptr && advertised == channel.owner) {
-      ScheduleAck(*channel.active, context_.now);
-    } else {
-      gate.RecordFragmentBits(rack, traffic_class, /*group=*/0, /*bits=*/0);
-    }
-  }
-}
-
-void Egress::AdvanceGate(HostPortIndex port) {
-  PollSilentChannels(port);
-  const auto is_rack_alive = [&](RackId rack, TimePoint time) {
-    bool is_alive = rack == context_.config.id || (rack < context_.config.addresses.rack_count() &&
-                                                   IsRouteUsable(router_.GetRouteStatus(rack)));
-    channels_.ForEachClass(rack * ports_.size() + port, [&](const Channel& channel) {
-      is_alive |= channel.active != nullptr && channel.active->arrival_time > time;
-    });
-    return is_alive;
-  };
-  const auto has_queued_fragment = [&](RackId rack, HostIndex sender, TrafficClass traffic_class) {
-    bool is_queued = false;
-    for (const Buffer& buffer : ports_[port].buffers) {
-      buffer.queue.ForEach([&](const Packet& packet) {
-        is_queued |= packet.is_fragment && packet.source_rack == rack && packet.sender == sender &&
-                     packet.traffic_class == traffic_class;
-      });
-    }
-    return is_queued;
-  };
-  ports_[port].gate->EndPeriod({is_rack_alive, has_queued_fragment});
-}
-
 void Egress::EndPeriod() {
-  for (size_t port = 0; port < ports_.size(); ++port) {
-    if (ports_[port].gate != nullptr && !ports_[port].is_blocked) AdvanceGate(port);
-  }
   if (former_addresses_ && CountPackets() == 0) former_addresses_.reset();
   log_.Reserve(CountPackets() + spare_log_count_);
   for (ActiveChannel* channel : holding_channels_) {

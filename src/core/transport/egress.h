@@ -6,7 +6,6 @@
 
 #include "core/custody/delivery_log.h"
 #include "core/transport/deadline_table.h"
-#include "core/transport/fragment_gate.h"
 #include "core/transport/record_router.h"
 #include "core/transport/resequencer.h"
 #include "core/transport/sender_queue.h"
@@ -62,18 +61,12 @@ class Egress {
     ports_[port].write_count = context_.counters.host_ports[port].tx_frames.Get();
   }
   void SetHostBlocked(HostPortIndex port, bool is_blocked) { ports_[port].is_blocked = is_blocked; }
-  // Includes those that the FragmentGate holds, for which PopPacket has no result yet.
   [[nodiscard]] bool HasPackets(HostPortIndex port) const {
     const Port& state = ports_[port];
-    return state.waiting_classes != 0 || !state.first_packets.empty() ||
-           (state.gate != nullptr && state.gate->has_held_packets());
+    return state.waiting_classes != 0 || !state.first_packets.empty();
   }
   [[nodiscard]] size_t GetPacketCount(HostPortIndex port) const {
     return ports_[port].packet_count;
-  }
-  // Whether the port has ever used SwitchLimits::kGateReserve.
-  [[nodiscard]] bool HasUsedReserve(HostPortIndex port) const {
-    return ports_[port].has_used_reserve;
   }
   // Returns the next packet for the host, or null. Packets must be written in this order.
   Packet* PopPacket(HostPortIndex port);
@@ -91,7 +84,6 @@ class Egress {
   template <typename Visitor>
   void ForEachQueuedPacket(HostPortIndex port, Visitor visit) const {
     ports_[port].first_packets.ForEach(visit);
-    if (ports_[port].gate != nullptr) ports_[port].gate->ForEachHeldPacket(visit);
     for (const Buffer& buffer : ports_[port].buffers) buffer.queue.ForEach(visit);
   }
 
@@ -144,8 +136,6 @@ class Egress {
     TimePoint arrival_time;
     // The ready_time of the latest released packet, which those after it may have waited for.
     TimePoint release_time;
-    // Held packets keep the start of the window, so their channel's reports cover it in turns.
-    uint64_t report_begin = 0;
     Resequencer window;
   };
 
@@ -162,21 +152,14 @@ class Egress {
   struct Port {
     explicit Port(const Buffer& empty) : buffers{empty, empty, empty, empty} {}
 
-    [[nodiscard]] ClassSet GetGateClasses() const {
-      return gate != nullptr ? gate->GetReadyClasses() : 0;
-    }
-
     bool is_connected = false;
     bool is_blocked = false;
-    bool has_used_reserve = false;
     // Those whose queue has packets.
     ClassSet waiting_classes = 0;
     uint32_t progress_count = 0;
     uint32_t write_count = 0;
     // The sum over `buffers`.
     uint32_t packet_count = 0;
-    // Exists from the first fragment on.
-    std::unique_ptr<FragmentGate> gate;
     ClassScheduler scheduler;
     // Were queued at a takeover, and precede the queues.
     PacketQueue first_packets;
@@ -206,11 +189,6 @@ class Egress {
   void SealChannel(ActiveChannel& active, const DataHeader& recall);
   void UnsealChannel(ActiveChannel& active, uint64_t base);
   void MeasureLag(ActiveChannel& active, const DataHeader& header);
-  [[nodiscard]] FragmentGate::HeldCounts CountGatePackets(EgressChannelKey key) const {
-    const FragmentGate* gate = ports_[key.port].gate.get();
-    return gate != nullptr ? gate->CountHeldPackets(key.source_rack, key.traffic_class)
-                           : FragmentGate::HeldCounts();
-  }
   bool TryAdmit(const ActiveChannel& active, const DataHeader& header, bool is_ready);
   [[nodiscard]] bool IsAcceptablePayload(Bytes payload, size_t packet_count) const;
   // Returns false if the record is the last part of an invalid run.
@@ -226,8 +204,6 @@ class Egress {
   void PushPacket(EgressChannelKey key, const Channel& channel, Packet* packet);
   // Returns null if no packet may leave the queues.
   Packet* PopScheduledPacket(HostPortIndex port);
-  void PollSilentChannels(HostPortIndex port);
-  void AdvanceGate(HostPortIndex port);
   void UpdateBacklog(ActiveChannel& active, bool is_backlog);
   void DiscardHeld(EgressChannelKey key, PacketQueue packets);
   void RecordChange(ActiveChannel& active, size_t packet_count = 1);

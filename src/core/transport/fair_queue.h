@@ -48,40 +48,6 @@ class FairQueue {
     return front;
   }
 
-  // Like Pop on a queue of only the packets for which `predicate` holds; null if there are none.
-  // `predicate` must have one value for all packets of a source address.
-  template <typename Predicate>
-  Packet* PopIf(Predicate predicate) {
-    if (empty()) return nullptr;
-    if (predicate(*front())) return Pop();
-    for (size_t count = active_count_; count > 0; --count) {
-      const uint16_t bucket = TakeActiveBucket();
-      Packet* match = nullptr;
-      Packet* packet = lists_[bucket].front;
-      is_active_[bucket] = false;
-      while (packet != nullptr) {
-        Packet* current = std::exchange(packet, packet->next);
-        if (match == nullptr && predicate(*current)) {
-          match = current;
-        } else {
-          PushToBucket(current);
-        }
-      }
-      if (match == nullptr) continue;
-      --size_;
-      return match;
-    }
-    Packet* previous = nullptr;
-    for (Packet* packet = behind_fragment_.front(); packet != nullptr; packet = packet->next) {
-      if (predicate(*packet)) {
-        --size_;
-        return previous == nullptr ? PopFragment() : behind_fragment_.RemoveAfter(previous);
-      }
-      previous = packet;
-    }
-    return nullptr;
-  }
-
   // The packet that Pop returns next. The queue must not be empty.
   [[nodiscard]] const Packet* front() const {
     return active_count_ == 0 ? behind_fragment_.front()

@@ -9,34 +9,24 @@ namespace suvi {
 // The flow hash of an *orphan*: a fragment whose flow is unknown.
 inline constexpr uint32_t kOrphanFlowHash = 0;
 
-// Gives each fragment the flow hash that its datagram would have as a whole packet, and the class
-// of its first fragment, which a change of the rules could otherwise split from the rest. The table
-// keeps both until the last fragment, also across a restart. A full bucket evicts its oldest entry,
-// which makes orphans and nothing worse.
+// Gives each fragment the flow hash that its datagram would have as a whole packet. The table keeps
+// it until the last fragment, also across a restart. A full bucket evicts its oldest entry, which
+// makes orphans and nothing worse.
 class FragmentFlowTable {
  public:
-  struct Flow {
-    uint32_t hash = kOrphanFlowHash;
-    TrafficClass traffic_class = kDefaultClass;
-  };
-
   explicit FragmentFlowTable(FragmentState& state) : state_(state) {}
 
   // Call it in the order of acceptance. A second call for the same fragment changes nothing.
-  Flow AddFragment(IpPacket fragment, TrafficClass traffic_class) {
+  uint32_t AddFragment(IpPacket fragment) {
     FragmentState::FlowBucket& bucket = GetBucket(fragment);
     uint64_t* entry = FindEntry(fragment);
-    if (fragment.is_later_fragment() && entry != bucket.end()) {
-      return {static_cast<uint32_t>(*entry),
-              static_cast<TrafficClass>((*entry >> kClassShift) % kTrafficClassCount)};
-    }
-    const Flow flow{FindFlowHash(fragment), traffic_class};
-    if (fragment.is_later_fragment()) return flow;
+    if (fragment.is_later_fragment() && entry != bucket.end()) return static_cast<uint32_t>(*entry);
+    const uint32_t flow_hash = FindFlowHash(fragment);
+    if (fragment.is_later_fragment()) return flow_hash;
     if (entry == bucket.end()) entry = std::find(bucket.begin(), bucket.end() - 1, 0);
     std::copy_backward(bucket.begin(), entry, entry + 1);
-    bucket.front() =
-        GetTag(fragment) << kTagShift | uint64_t{traffic_class} << kClassShift | flow.hash;
-    return flow;
+    bucket.front() = GetTag(fragment) << kTagShift | flow_hash;
+    return flow_hash;
   }
 
   // Call it once the fragment is in custody.
@@ -46,8 +36,7 @@ class FragmentFlowTable {
   }
 
  private:
-  static constexpr int kClassShift = 32;
-  static constexpr int kTagShift = kClassShift + std::countr_zero(size_t{kTrafficClassCount});
+  static constexpr int kTagShift = 32;
 
   // From the fragment alone.
   static uint32_t FindFlowHash(IpPacket fragment) {

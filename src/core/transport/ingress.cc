@@ -54,9 +54,7 @@ void Ingress::AcceptPacket(HostPortIndex source_port, IpPacket ip_packet, uint32
   ForEachIpHeader(packet->ip_packet(), size, packet_count, DecrementTtl);
   FragmentFlowTable fragment_flows(context_.counters.fragments);
   if (ip_packet.is_fragment()) {
-    const FragmentFlowTable::Flow flow = fragment_flows.AddFragment(ip_packet, traffic_class);
-    flow_hash = flow.hash;
-    if (ledger_.CanFollow(source_port, flow.traffic_class)) traffic_class = flow.traffic_class;
+    flow_hash = fragment_flows.AddFragment(ip_packet);
   }
   packet->flow_hash = flow_hash;
   packet->is_fragment = ip_packet.is_fragment();

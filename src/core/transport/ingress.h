@@ -143,6 +143,7 @@ class Ingress {
 
   // These are in ingress_classes.cc.
   void TrackClassOrder(IngressChannel& new_channel);
+  void TrackLongBacklog(IngressChannel& channel);
   void ReleaseClassOrder(HostLocation host);
   // For a packet that is charged only to its port. May change its class.
   IngressChannel& ChooseChannel(Packet& packet);

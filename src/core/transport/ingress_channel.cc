@@ -157,8 +157,7 @@ bool IngressChannel::CanSendNewPacket() const {
   // If the egress ToR has restarted, more packets for the old target would be lost too.
   const Incarnation answered = path_.answered_incarnation;
   if (answered != 0 && answered != identity_.target) return false;
-  return has_exempt_packet_ ||
-         (HasGrant() && identity_.next_sequence - GetBase() < context_.limits.sequence_window);
+  return HasGrant() && identity_.next_sequence - GetBase() < context_.limits.sequence_window;
 }
 
 TimePoint IngressChannel::GetProbeTime() const {
@@ -208,10 +207,8 @@ void IngressChannel::SetTarget(Incarnation target) {
 }
 
 Packet* IngressChannel::PopNewPacket() {
-  const bool is_exempt = std::exchange(has_exempt_packet_, false);
   if (NeedsAnswer()) return queue_.ExtractPacketsQueuedBy(path_.answer_deadline, 1).front();
-  Packet* packet = is_exempt ? PopExemptPacket() : nullptr;
-  return packet != nullptr ? packet : queue_.Pop();
+  return queue_.Pop();
 }
 
 void IngressChannel::SendNewPacket() {
@@ -327,18 +324,13 @@ void IngressChannel::SendCopy(const Packet& packet, Packet* copy, std::optional<
 void IngressChannel::RequestAck() {
   const Incarnation advertised = router_.GetIncarnation(destination_.rack);
   if (advertised == 0) return;
-  last_send_time_ = last_request_time_ = context_.now;
+  last_send_time_ = context_.now;
   is_request_deferred_ = false;
   UpdateTarget(advertised);
   DataHeader header = MakeHeader();
   header.is_ack_request = true;
   header.is_recall = identity_.is_recalling && !sent_.empty();
-  if (!header.is_recall) return SendRequestsWithFragmentBits(header);
-  header.sequence = sent_.back()->sequence;
-  SendRequest(header);
-}
-
-void IngressChannel::SendRequest(const DataHeader& header) {
+  if (header.is_recall) header.sequence = sent_.back()->sequence;
   Packet* request = context_.pool.Allocate(Packet::kHeadroom + kMaxVisitedSize);
   request->SetOutputWithHeader(PrependDataHeader(destination_.rack, header, request->ip_packet()));
   router_.SendControl(request);

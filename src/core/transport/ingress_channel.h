@@ -78,6 +78,8 @@ class IngressChannel {
   [[nodiscard]] ChannelKey key() const { return {destination_, traffic_class_}; }
   [[nodiscard]] ChannelAccounts& accounts() { return accounts_; }
   [[nodiscard]] size_t queued_count() const { return queue_.size() + waiting_count_; }
+  // Counts a run once.
+  [[nodiscard]] size_t entry_count() const { return queue_.size() + sent_.size(); }
   [[nodiscard]] size_t sent_count() const { return sent_count_; }
   [[nodiscard]] double window_size() const { return window_.size(); }
   [[nodiscard]] bool is_stalled() const { return give_up_timer_.state() != State::kFlowing; }
@@ -157,7 +159,8 @@ class IngressChannel {
   }
   void DetachWaitingPacket(Packet& packet);
 
-  // See ingress_classes.cc. The order is null unless the channel has had a sibling.
+  // See ingress_classes.cc. The order is null unless the channel has had a sibling or a long
+  // backlog.
   [[nodiscard]] ClassOrder* class_order() const { return class_order_; }
   void SetClassOrder(ClassOrder* order);
   // For a packet of this channel that ClassOrder has activated.
@@ -199,17 +202,9 @@ class IngressChannel {
   }
   // Within the rack there is no link queue to protect, so the window keeps its initial size.
   [[nodiscard]] bool is_remote() const { return destination_.rack != context_.config.id; }
-  // The egress ToR may hold a fragment until another has come; see ingress_fragments.cc.
-  [[nodiscard]] bool has_sent_fragment() const {
-    return last_fragment_ != 0 && last_fragment_ >= GetBase();
-  }
-  [[nodiscard]] HostIndex GetSender(HostPortIndex port) const {
-    return context_.config.addresses.GetHostIndex({context_.config.id, port});
-  }
   // For a packet of unreceived_.
   [[nodiscard]] bool IsWithinGrant(const Packet& packet) const {
-    const uint64_t begin = has_sent_fragment() ? unreceived_.front()->sequence : GetBase();
-    return packet.sequence - begin < grant_;
+    return packet.sequence - GetBase() < grant_;
   }
   // As RecordRouter::GetIncarnation at the latest Ingress::UpdatePath, without its two cache
   // misses.
@@ -243,6 +238,7 @@ class IngressChannel {
   }
   void UpdateTarget(Incarnation advertised);
   void SetTarget(Incarnation target);
+  Packet* PopNewPacket();
   void SendNewPacket();
   void AddSentPacket(Packet* packet, uint64_t sequence);
   void ResendLostPackets();
@@ -281,25 +277,10 @@ class IngressChannel {
   bool MarkReceivedPackets(const Ack& ack, uint64_t timed_end);
   Duration MeasureRoundTrip(const Packet& packet, const Ack& ack);
   bool ReleaseResolvedPackets(const Ack& ack, uint64_t end);
-  void MarkDiscardedPackets(const Ack& ack, TimePoint echoed_send_time, bool checks_all);
+  void MarkDiscardedPackets(const Ack& ack, TimePoint echoed_send_time);
   void SetSendState(Packet& packet, SendState state);
   void DetectLosses();
   void ShrinkWindow(const Packet& lost_packet, size_t lost_size);
-
-  void HandleReportWithSentFragments(const Ack& ack, TimePoint echoed_send_time, bool has_news);
-  void CloseSequenceGap(uint64_t reported_end);
-  [[nodiscard]] HostIndex FindOwner(const Packet& packet) const {
-    return FindSender(context_.config.addresses, GetSourceAddress(packet.ip_packet()));
-  }
-  void ChooseExemptSource(const std::map<PortAndOwner, ClassSet>& fragment_classes);
-  void MakeRoomForUnreadFragments(const std::map<PortAndOwner, ClassSet>& fragment_classes);
-  // Null if the exempt source has no queued packet.
-  Packet* PopExemptPacket();
-  Packet* PopNewPacket();
-  void SendRequest(const DataHeader& header);
-  // By GetFragmentGroup.
-  [[nodiscard]] std::map<uint32_t, uint32_t> GetFragmentBits() const;
-  void SendRequestsWithFragmentBits(DataHeader header);
 
   // Call for each packet that leaves queue_ or sent_ for good.
   void Deactivate(const Packet& packet) {
@@ -349,10 +330,6 @@ class IngressChannel {
   bool has_unused_answer_ = false;
   // The channel is in RackPath::deferred_ports, and has sent nothing since.
   bool is_request_deferred_ = false;
-  // The next packet is that of exempt_port_ and exempt_owner_, and needs no grant. They stay for
-  // their turn.
-  bool has_exempt_packet_ = false;
-  HostPortIndex exempt_port_ = 0;
   uint16_t egress_mtu_ = kMaxHostMtu;
   uint32_t turn_size_ = 0;
   // The limit on sent_, and the grant in the latest report, from which it is scaled.
@@ -371,7 +348,6 @@ class IngressChannel {
   TimePoint newest_accept_time_ = TimePoint::min();
   // Of the latest copy or request.
   TimePoint last_send_time_ = context_.now;
-  TimePoint last_request_time_ = context_.now;
   CongestionWindow window_;
   LossTimer loss_timer_;
   GiveUpTimer give_up_timer_;
@@ -381,8 +357,6 @@ class IngressChannel {
   SentQueue sent_;
   // Their packets, with all those of a run.
   uint32_t sent_count_ = 0;
-  // See has_exempt_packet_. It fills padding here.
-  HostIndex exempt_owner_ = 0;
   IntrusiveQueue<Packet, &Packet::next_unreceived> unreceived_;
   uint64_t last_fragment_ = 0;
   std::bitset<kFlowBucketCount> has_tail_;

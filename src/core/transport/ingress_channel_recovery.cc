@@ -71,16 +71,14 @@ void IngressChannel::HandleAck(const Ack& ack) {
                               class_path_.delay.GetTargetRoundTrip(), context_.now);
   }
   const bool has_resolved = ReleaseResolvedPackets(ack, ends.resolved);
-  const bool has_news = has_received || has_resolved;
   // News of earlier copies must not postpone the request for one that is still missing.
-  if (has_news) {
+  if (has_received || has_resolved) {
     loss_timer_.RestartProbeTimer(unreceived_.empty() ? kNever : loss_timer_.probe_time());
     is_request_deferred_ &= !unreceived_.empty();
   }
-  MarkDiscardedPackets(ack, echoed_send_time, !has_news && has_sent_fragment());
+  MarkDiscardedPackets(ack, echoed_send_time);
   if (context_.overload.is_fabric_overloaded()) HoldPacketsBehindLoss();
   DetectLosses();
-  if (has_sent_fragment()) HandleReportWithSentFragments(ack, echoed_send_time, has_news);
 }
 
 // Takes the report's delay samples, and returns the send time that it echoes.
@@ -174,17 +172,15 @@ bool IngressChannel::ReleaseResolvedPackets(const Ack& ack, uint64_t end) {
 
 // Finds the copies that the egress ToR has discarded since it reported them as received. Reports
 // overtake each other, so only one that answers a later record proves that. The oldest packet
-// stands for all, since the egress ToR discards all its held copies at once. But the FragmentGate
-// can hold its next copy before a report has described the others, so `checks_all` does not.
-void IngressChannel::MarkDiscardedPackets(const Ack& ack, TimePoint echoed_send_time,
-                                          bool checks_all) {
+// stands for all, since the egress ToR discards all its held copies at once.
+void IngressChannel::MarkDiscardedPackets(const Ack& ack, TimePoint echoed_send_time) {
   ReportCursor cursor(ack);
   const auto is_discarded = [&](const Packet& packet) {
     return packet.send_state == SendState::kReceived && packet.state_time <= echoed_send_time &&
            packet.sequence < described_end_ &&
            cursor.GetState(packet.sequence).value_or(CopyState::kMissing) == CopyState::kMissing;
   };
-  if (!checks_all && (sent_.empty() || !is_discarded(*sent_.front()))) return;
+  if (sent_.empty() || !is_discarded(*sent_.front())) return;
   unreceived_ = {};
   sent_.ForEach([&](Packet& packet) {
     if (is_discarded(packet)) SetSendState(packet, SendState::kLost);

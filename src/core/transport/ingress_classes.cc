@@ -18,6 +18,12 @@ void Ingress::TrackClassOrder(IngressChannel& new_channel) {
   });
 }
 
+// The first sibling would otherwise add the whole backlog to a ClassOrder in one batch.
+void Ingress::TrackLongBacklog(IngressChannel& channel) {
+  if (channel.class_order() == nullptr && channel.entry_count() >= ClassOrder::kMaxBatchPacketCount)
+    channel.SetClassOrder(&class_orders_[channel.destination()]);
+}
+
 void Ingress::ReleaseClassOrder(HostLocation host) {
   bool has_channel = false;
   ForEachChannelTo(host, [&](const IngressChannel& /*channel*/) { has_channel = true; });
@@ -26,6 +32,7 @@ void Ingress::ReleaseClassOrder(HostLocation host) {
 
 IngressChannel& Ingress::ChooseChannel(Packet& packet) {
   IngressChannel& own_channel = GetChannel({packet.destination, packet.traffic_class});
+  TrackLongBacklog(own_channel);
   if (own_channel.class_order() == nullptr) return own_channel;
   const TrafficClass traffic_class = own_channel.class_order()->ChooseClass(packet);
   if (traffic_class == packet.traffic_class || !ledger_.TryChangeClass(packet, traffic_class)) {
@@ -44,9 +51,9 @@ void Ingress::RequestAnswers(HostLocation host, ClassSet classes) {
 }
 
 void Ingress::ServeSiblings() {
-  while (!hosts_with_sibling_work_.empty()) {
-    const HostLocation host =
-        hosts_with_sibling_work_.extract(hosts_with_sibling_work_.begin()).value();
+  // A host with more ready packets than one batch takes is listed again, for the next batch.
+  if (hosts_with_sibling_work_.empty()) return;
+  for (const HostLocation host : std::exchange(hosts_with_sibling_work_, {})) {
     ClassSet requested_classes = 0;
     ForEachChannelTo(host, [&](IngressChannel& channel) {
       requested_classes |= channel.TakeRequestedSiblings();

@@ -46,7 +46,7 @@ std::vector<Packet*> IngressChannel::TakeSealedPackets(const Ack& ack) {
   // A packet that a link queue still has waits for the next report.
   sent_.ForEach([&](const Packet& packet) { is_final &= packet.reference_count == 1; });
   if (!is_final) return {};
-  // Only a sequence beyond the sealed window ends the seal, and CloseSequenceGap may have run.
+  // Only a sequence beyond the sealed window ends the seal.
   identity_.next_sequence =
       std::max(identity_.next_sequence, GetRestartSequence(*context_.custody));
   std::vector<Packet*> packets;

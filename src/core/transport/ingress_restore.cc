@@ -21,7 +21,6 @@ void Ingress::Restore(bool is_expired) {
   Custody& custody = *context_.custody;
   // No channel's next sequence is stored. All go on beyond the window of any sent packet, so a
   // channel sends new packets once its old ones are resolved, and its `base` then skips the gap.
-  // See also IngressChannel::CloseSequenceGap.
   first_sequence_ = GetRestartSequence(custody);
 
   std::vector<std::pair<PacketRecord, Slot>> packets;
@@ -90,7 +89,9 @@ void Ingress::RestorePacket(const PacketRecord& record, Slot slot) {
       context_.config.addresses.GetHostIndex({context_.config.id, packet->source_port});
   CacheDigest(*packet);
   ledger_.ChargePort(*packet);
-  GetChannel({packet->destination, packet->traffic_class}).RestorePacket(packet, record);
+  IngressChannel& channel = GetChannel({packet->destination, packet->traffic_class});
+  TrackLongBacklog(channel);
+  channel.RestorePacket(packet, record);
 }
 
 }  // namespace suvi

@@ -120,7 +120,7 @@ std::map<uint64_t, bool> Resequencer::ListReleased() const {
   return released;
 }
 
-uint64_t Resequencer::FillReport(Ack& ack, uint64_t exact_begin) const {
+void Resequencer::FillReport(Ack& ack) const {
   constexpr std::array kReportedStates = {CopyState::kMissing, CopyState::kMissing,
                                           CopyState::kReceived, CopyState::kReceived,
                                           CopyState::kResolved};
@@ -130,15 +130,13 @@ uint64_t Resequencer::FillReport(Ack& ack, uint64_t exact_begin) const {
     const Entry& entry = GetEntry(sequence);
     if (entry.state == State::kPartial && ack.partial_run_count < Ack::kMaxPartialRunCount)
       ack.partial_runs[ack.partial_run_count++] = {sequence, entry.packet->received_parts};
-    CopyState state = kReportedStates[static_cast<size_t>(entry.state)];
-    if (sequence < exact_begin && state == CopyState::kResolved) state = CopyState::kReceived;
+    const CopyState state = kReportedStates[static_cast<size_t>(entry.state)];
     if (ack.run_count == 0 || ack.runs[ack.run_count - 1].state != state) {
-      if (ack.run_count == Ack::kMaxRunCount) return sequence;
+      if (ack.run_count == Ack::kMaxRunCount) return;
       ack.runs[ack.run_count++] = {0, state};
     }
     ++ack.runs[ack.run_count - 1].length;
   }
-  return ack.run_count == Ack::kMaxRunCount ? end_ : 0;
 }
 
 }  // namespace suvi

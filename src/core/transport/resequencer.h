@@ -79,10 +79,8 @@ class Resequencer {
 
   // Maps each released sequence from cumulative() on to whether it is also resolved.
   [[nodiscard]] std::map<uint64_t, bool> ListReleased() const;
-  // Sets `cumulative`, the runs and the partial runs. Below `exact_begin`, a resolved sequence
-  // counts as received, which leaves the runs to later ones. Returns the first sequence for which
-  // there is no run left, or zero.
-  uint64_t FillReport(Ack& ack, uint64_t exact_begin = 0) const;
+  // Sets `cumulative`, the runs and the partial runs.
+  void FillReport(Ack& ack) const;
 
  private:
   enum class State : uint8_t { kMissing, kPartial, kHeld, kReleased, kResolved };

@@ -80,27 +80,6 @@ PacketQueue SenderQueue::ExtractPacketsQueuedBy(TimePoint time, size_t max_count
   return packets;
 }
 
-Packet* SenderQueue::PopPacketFrom(HostIndex host,
-                                   const std::function<bool(const Packet&)>& predicate) {
-  Packet* previous = nullptr;
-  for (Packet* packet = short_queue_.front(); packet != nullptr; packet = packet->next) {
-    if (packet->sender == host && predicate(*packet)) {
-      --size_;
-      return short_queue_.RemoveAfter(previous);
-    }
-    previous = packet;
-  }
-  if (long_queue_ == nullptr) return nullptr;
-  ClassifyPackets();
-  Sender* host_sender = long_queue_->FindLink(host);
-  Packet* packet = host_sender != nullptr ? host_sender->flows.PopIf(predicate) : nullptr;
-  if (packet == nullptr) return nullptr;
-  --size_;
-  long_queue_->eligible.ExtractIf([](const Sender& sender) { return sender.flows.empty(); });
-  if (size_ == short_queue_.size()) DestroyLongQueue();
-  return packet;
-}
-
 // No sender is eligible.
 void SenderQueue::RefillNextSender() {
   LongQueue& queue = *long_queue_;

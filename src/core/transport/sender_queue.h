@@ -1,7 +1,6 @@
 #pragma once
 
 #include <forward_list>
-#include <functional>
 
 #include "core/transport/fair_queue.h"
 
@@ -65,9 +64,6 @@ class SenderQueue {
   // As in FairQueue. The packets that remain cost no time. Extraction takes no credit.
   [[nodiscard]] bool HasPacketQueuedBy(TimePoint time) const;
   PacketQueue ExtractPacketsQueuedBy(TimePoint time, size_t max_count);
-
-  // As FairQueue::PopIf on the packets of `host`, out of turn and without credit.
-  Packet* PopPacketFrom(HostIndex host, const std::function<bool(const Packet&)>& predicate);
 
   // For prefetching: the packet that Pop most likely returns next, or null.
   [[nodiscard]] const Packet* PredictNextPacket() const {

@@ -27,14 +27,6 @@ inline constexpr uint8_t kRetransmissionFlag = 0x10;
 // fabric uses as much of it as its paths need; see SwitchLimits::sequence_window.
 inline constexpr uint64_t kSequenceWindow = 1 << 18;
 
-// In a request that is no recall, `flow_hash` has the bit of each source and class of which the
-// ingress ToR has fragments for the channel's destination; see FragmentGate. It describes the
-// sources of the group `sequence - base`, or of all groups if it is zero.
-inline uint32_t GetFragmentGroup(HostIndex source) { return source * kTrafficClassCount / 32; }
-inline uint32_t GetFragmentBit(HostIndex source, TrafficClass traffic_class) {
-  return uint32_t{1} << (source * kTrafficClassCount + traffic_class) % 32;
-}
-
 struct DataHeader {
   uint32_t flow_hash = 0;
   // Set on the way; the writer leaves it zero.

@@ -94,6 +94,7 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
         socket_name, config.host_ports[storage.port].rate.GetBytesIn(config.batch_interval()),
         config.settings.hold_timeout, storage, std::move(inherited_state), config.classes);
     port->SetRunPolicy(std::move(run_policy));
+    port->SetDestinationFunction(MakeDestinationFunction(config.addresses));
     return port;
   }
   // Until a handover is committed, the predecessor can resume and open a stream port.

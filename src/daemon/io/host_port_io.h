@@ -65,10 +65,6 @@ class HostPortIo {
   [[nodiscard]] virtual bool IsInputStale() const { return false; }
   // While ReadFrame cannot get to a new host's first frames, shows them to `visit` now and then.
   virtual void PeekFrames(TimePoint /*now*/, const std::function<void(Bytes)>& /*visit*/) {}
-  // As in SwitchOutput.
-  [[nodiscard]] virtual ClassSet GetUnreadFragmentClasses(HostIndex /*destination*/) const {
-    return 0;
-  }
   // As SwitchOutput::WriteFrames.
   virtual size_t WriteFrames(std::span<const iovec> frames) = 0;
   // True if the host has read since the last such result, although WriteFrames takes no frame.

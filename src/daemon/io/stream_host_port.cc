@@ -7,11 +7,13 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <set>
 #include <utility>
 
 #include "base/prefetch.h"
 #include "base/system_time.h"
 #include "core/config/read_progress.h"
+#include "core/wire/fragment.h"
 #include "core/wire/stream_run.h"
 #include "daemon/io/class_connection.h"
 #include "daemon/io/offload_headers.h"
@@ -66,6 +68,11 @@ uint64_t ReadInode(const std::string& path) {
 FileDescriptor InheritOrListen(const std::string& path, HostIoState& state) {
   const bool is_reachable = state.socket_path == path && state.socket_inode == ReadInode(path);
   return is_reachable ? std::move(state.descriptors.at(0)) : ListenOnUnixSocket(path);
+}
+
+std::optional<IpPacket> ParseIpv4Fragment(Bytes frame) {
+  const std::optional<IpPacket> packet = ParseIpFrame(frame);
+  return packet && packet->is_fragment() && !packet->is_ipv6() ? packet : std::nullopt;
 }
 
 bool IsClosed(const FileDescriptor& socket) {
@@ -254,7 +261,9 @@ void StreamHostPort::PreparePoll(TimePoint now) {
 }
 
 void StreamHostPort::BeginBatch(TimePoint now) {
+  batch_time_ = now;
   for (Input& input : inputs_) {
+    input.is_yielding = false;
     const bool is_empty = input.is_polled && (input.connections.front().events & ~POLLOUT) == 0;
     input.remaining_read_size = is_empty ? 0 : max_read_size_;
   }
@@ -348,8 +357,8 @@ std::optional<Bytes> StreamHostPort::ReadFrame(ClassSet readable_classes) {
       ReadInput(selected);
       continue;
     }
-    Input& input = inputs_.size() == 1 ? selected : KeepFragmentOrder(selected, readable_classes);
-    const Bytes frame = TakeFrames(input);
+    if (inputs_.size() > 1 && !KeepFragmentOrder(selected)) continue;
+    const Bytes frame = TakeFrames(selected);
     scheduler_.Charge(selected.traffic_class, frame.size(), waiting_classes,
                       classes_.minimum_shares);
     return frame;
@@ -380,42 +389,53 @@ Bytes StreamHostPort::TakeFrames(Input& input) {
   return JoinRunFrames(stream, count, run_buffer);
 }
 
-// The fabric keeps the order of one class's fragments. So a datagram does not begin while another
-// connection has the rest of one in the same class.
-StreamHostPort::Input& StreamHostPort::KeepFragmentOrder(Input& input, ClassSet readable_classes) {
-  const std::optional<IpPacket> packet = ParseIpFrame(input.buffer.PeekFrame());
-  if (!packet || !packet->is_fragment() || packet->is_later_fragment()) return input;
-  const TrafficClass traffic_class = classes_.Classify(*packet);
-  if ((readable_classes & GetClassBit(traffic_class)) == 0) return input;
-  for (Input& other : inputs_) {
-    if (&other == &input) continue;
-    if (!other.buffer.HasFrame() && other.frame_class == traffic_class && other.is_open()) {
-      ActivateInput(other);
-      ReadInput(other);
-    }
-    const auto next =
-        other.buffer.HasFrame() ? ParseIpFrame(other.buffer.PeekFrame()) : std::nullopt;
-    if (next && next->is_later_fragment() && classes_.Classify(*next) == traffic_class) {
-      ActivateInput(other);
-      return other;
-    }
+bool StreamHostPort::FillInput(Input& input) {
+  while (!input.buffer.HasFrame() && input.is_open() && input.remaining_read_size > 0) {
+    ActivateInput(input);
+    ReadInput(input);
   }
-  ActivateInput(input);
-  return input;
+  return input.buffer.HasFrame();
 }
 
-// A connection has one open datagram, whatever its destination, and its rest comes next.
-ClassSet StreamHostPort::GetUnreadFragmentClasses(HostIndex /*destination*/) const {
-  ClassSet classes = 0;
-  for (const Input& input : inputs_) {
-    if (!input.buffer.HasFrame()) {
-      if (input.GetUnreadSize() > 0) classes |= GetClassBit(input.frame_class);
-    } else if (const auto next = ParseIpFrame(input.buffer.PeekFrame());
-               next && next->is_later_fragment()) {
-      classes |= GetClassBit(classes_.Classify(*next));
+// An earlier process, or this one while it had one input, may have taken a part of a datagram.
+void StreamHostPort::FindOpenDatagrams() {
+  datagrams_.emplace();
+  for (Input& input : inputs_) {
+    if (!FillInput(input)) continue;
+    std::set<uint64_t> unread_hashes;
+    for (FrameCursor cursor{input.buffer.stream()}; cursor.FindFrame(), cursor.HasFrame();) {
+      const std::optional<IpPacket> fragment = ParseIpv4Fragment(cursor.TakeFrame());
+      if (fragment && unread_hashes.insert(FragmentInfo(*fragment).datagram_hash).second &&
+          fragment->is_later_fragment()) {
+        datagrams_->Reopen(input.traffic_class, *fragment, get_destination_(GetFlowKey(*fragment)),
+                           batch_time_);
+      }
     }
   }
-  return classes;
+}
+
+// A read of another input moves the frames of `input`, so the caller selects again after one.
+bool StreamHostPort::KeepFragmentOrder(Input& input) {
+  const std::optional<IpPacket> fragment = ParseIpv4Fragment(input.buffer.PeekFrame());
+  if (!datagrams_) {
+    if (fragment) FindOpenDatagrams();
+    return !fragment;
+  }
+  const size_t destination = fragment ? get_destination_(GetFlowKey(*fragment)) : 0;
+  const TrafficClass awaited =
+      fragment ? datagrams_->FindAwaitedConnection(input.traffic_class, *fragment, destination)
+               : input.traffic_class;
+  if (awaited != input.traffic_class) {
+    Input& other = GetInput(awaited);
+    const bool has_unread_frame = FillInput(other) || other.GetUnreadSize() > 0;
+    input.is_yielding = !datagrams_->Expire(awaited, has_unread_frame, batch_time_);
+    return false;
+  }
+  datagrams_->RecordFrame(input.traffic_class, fragment, destination, batch_time_);
+  if (fragment) {
+    for (Input& other : inputs_) other.is_yielding = false;
+  }
+  return true;
 }
 
 void StreamHostPort::PeekFrames(TimePoint now, const std::function<void(Bytes)>& visit) {

@@ -6,6 +6,8 @@
 
 #include "core/config/class_plan.h"
 #include "daemon/holder/holder_client.h"
+#include "daemon/io/connection_datagrams.h"
+#include "daemon/io/destination_function.h"
 #include "daemon/io/frame_buffer.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/io/run_policy.h"
@@ -33,6 +35,9 @@ class StreamHostPort final : public HostPortIo {
                  const ClassPlan& classes = kDefaultClassPlan);
 
   void SetRunPolicy(RunPolicy policy) { run_policy_ = std::move(policy); }
+  void SetDestinationFunction(DestinationFunction function) {
+    get_destination_ = std::move(function);
+  }
 
   void AddToPoll(PollSet& poll_set, ClassSet readable_classes) override;
   void AddToWorkingSet(WorkingSet& working_set) const override;
@@ -57,7 +62,6 @@ class StreamHostPort final : public HostPortIo {
     return !is_connected_ || active_input_->entry_id < connections_.back().entry.id();
   }
   void PeekFrames(TimePoint now, const std::function<void(Bytes)>& visit) override;
-  [[nodiscard]] ClassSet GetUnreadFragmentClasses(HostIndex destination) const override;
   size_t WriteFrames(std::span<const iovec> frames) override;
   bool PollReadProgress(TimePoint now) override;
   [[nodiscard]] bool IsInUse() const override;
@@ -80,7 +84,7 @@ class StreamHostPort final : public HostPortIo {
       return !connections.empty() && !connections.front().is_input_finished;
     }
     [[nodiscard]] bool IsPaused(ClassSet readable_classes) const {
-      return (readable_classes & GetClassBit(frame_class)) == 0;
+      return (readable_classes & GetClassBit(frame_class)) == 0 || is_yielding;
     }
     [[nodiscard]] size_t GetUnreadSize() const;
 
@@ -90,6 +94,8 @@ class StreamHostPort final : public HostPortIo {
     // Of the last frame.
     TrafficClass frame_class;
     bool is_polled = false;
+    // Its next frame is a fragment that waits for another input's.
+    bool is_yielding = false;
     TimePoint read_time;
     // Of the connection that `buffer` was read from; 0 if that is unknown.
     uint64_t entry_id = 0;
@@ -110,8 +116,11 @@ class StreamHostPort final : public HostPortIo {
   void AddConnection(Input& input, FileDescriptor socket, uint64_t inherited_id);
   void AcceptConnections(TimePoint now);
   void AcceptMainConnection(FileDescriptor socket);
-  // Returns the input whose frame must precede that of `input`, or else `input`. Activates it.
-  Input& KeepFragmentOrder(Input& input, ClassSet readable_classes);
+  // Returns false if the next frame of `input` must wait, and otherwise records it as taken.
+  bool KeepFragmentOrder(Input& input);
+  void FindOpenDatagrams();
+  // Reads the input if it has no frame, and returns whether it then has one.
+  bool FillInput(Input& input);
   // Takes the next frame, or the next few as one with a packet run.
   Bytes TakeFrames(Input& input);
   void ReadInput(Input& input);
@@ -147,6 +156,10 @@ class StreamHostPort final : public HostPortIo {
   Input* active_input_;
   ClassScheduler scheduler_;
   RunPolicy run_policy_;
+  DestinationFunction get_destination_ = [](const FlowKey& /*flow*/) { return 0; };
+  // From the first IPv4 fragment that the port takes while it has several inputs.
+  std::optional<ConnectionDatagrams> datagrams_;
+  TimePoint batch_time_;
   size_t input_packet_count_ = 1;
   // The id 1 is that of an inherited connection, even of one that has ended.
   uint64_t accept_count_ = 1;

@@ -119,11 +119,7 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
       device_ ? ResolveInterruptedCalls(state) : std::nullopt;
   input_ = std::make_unique<TapInputQueue>(
       GetQueueLimits(config, rate_), std::move(can_accept_flow), storage,
-      [&addresses = config.addresses](const FlowKey& flow) -> size_t {
-        const std::optional<HostLocation> owner = addresses.FindOwner(flow.destination);
-        return owner ? addresses.GetHostIndex(*owner) : addresses.host_count();
-      },
-      config.classes);
+      MakeDestinationFunction(config.addresses), config.classes);
   input_->SetRunPolicy(std::move(run_policy));
   if (!device_) return;
   reader_.emplace(device_->queues, GetReadLimits(config, rate_, device_->properties), *input_,

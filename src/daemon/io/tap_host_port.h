@@ -53,9 +53,6 @@ class TapHostPort final : public HostPortIo {
   }
   [[nodiscard]] size_t input_packet_count() const override { return input_->last_packet_count(); }
   [[nodiscard]] bool IsInputStale() const override { return is_input_stale_; }
-  [[nodiscard]] ClassSet GetUnreadFragmentClasses(HostIndex destination) const override {
-    return input_->GetFragmentClasses(destination);
-  }
   size_t WriteFrames(std::span<const iovec> frames) override;
   bool PollClose() override;
   [[nodiscard]] bool IsClosing() const override { return final_counts_.valid(); }

@@ -88,15 +88,13 @@ bool TapInputQueue::HasFrameBefore(uint64_t serial) const {
          });
 }
 
-ClassSet TapInputQueue::GetFragmentClasses(size_t destination) const {
-  ClassSet classes = 0;
-  for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
-    if (fragments_.lower_bound({destination, index, 0}) !=
-        fragments_.lower_bound({destination, index, UINT64_MAX})) {
-      classes |= GetClassBit(index);
-    }
-  }
-  return classes;
+TapInputQueue::Flow* TapInputQueue::FindEarlierFragment(const Flow& flow) const {
+  if (flow.fragment_count == 0) return nullptr;
+  FragmentKey key = GetFragmentKey(flow, flow.entries.front());
+  if (!fragments_.contains(key)) return nullptr;
+  std::get<2>(key) = 0;
+  Flow* oldest = fragments_.lower_bound(key)->second;
+  return oldest != &flow ? oldest : nullptr;
 }
 
 bool TapInputQueue::HasAcceptedFlow() const {
@@ -187,7 +185,7 @@ void TapInputQueue::AppendFragments(const HeldFragments::Fragments& fragments) {
     Flow& flow = GetFlow(key, traffic_class);
     flow.destination = get_destination_(key);
     AppendEntry(flow, slot, traffic_class);
-    fragments_.emplace(std::tuple(flow.destination, traffic_class, last_position_), &flow);
+    fragments_.emplace(GetFragmentKey(flow, flow.entries.back()), &flow);
     ++flow.fragment_count;
   }
 }
@@ -354,47 +352,12 @@ TapInputQueue::Flow& TapInputQueue::FindEarlierFlowWithPorts(Flow& portless) {
 // and protocol. So it neither passes those flows' frames, nor do they pass it.
 TapInputQueue::Flow& TapInputQueue::FindPredecessor(Flow& flow) {
   const uint64_t position = flow.entries.front().position;
-  const TrafficClass traffic_class = flow.entries.front().traffic_class;
-  if (flow.fragment_count > 0 && fragments_.contains({flow.destination, traffic_class, position})) {
-    Flow& oldest = *fragments_.lower_bound({flow.destination, traffic_class, 0})->second;
-    if (&oldest != &flow) return oldest;
-  }
+  if (Flow* earlier = FindEarlierFragment(flow)) return *earlier;
   if (!HasPorts(flow.key.protocol)) return flow;
   const auto entry = flows_.find(RemovePorts(flow.key));
   if (entry == flows_.end() || entry->second->fragment_count == 0) return flow;
   if (&*entry->second == &flow) return FindEarlierFlowWithPorts(flow);
   return entry->second->HasEntryBefore(position) ? *entry->second : flow;
-}
-
-TapInputQueue::Flow& TapInputQueue::FindUnfinishedFlow(Flow& flow) {
-  const Entry entry = flow.entries.front();
-  const auto datagram = unfinished_datagrams_.find(flow.destination);
-  if (datagram == unfinished_datagrams_.end() ||
-      !fragments_.contains({flow.destination, entry.traffic_class, uint64_t{entry.position}})) {
-    return flow;
-  }
-  const TrafficClass traffic_class = datagram->second.traffic_class;
-  const auto oldest = fragments_.lower_bound({flow.destination, traffic_class, 0});
-  return oldest != fragments_.lower_bound({flow.destination, traffic_class, UINT64_MAX})
-             ? KeepFragmentOrder(*oldest->second)
-             : flow;
-}
-
-void TapInputQueue::RecordFragment(const Flow& flow, Bytes frame) {
-  const std::optional<IpPacket> packet = ParseIpFrame(frame);
-  if (!packet || !packet->is_fragment()) return;
-  const auto datagram =
-      packet->is_later_fragment()
-          ? unfinished_datagrams_.find(flow.destination)
-          : unfinished_datagrams_
-                .try_emplace(flow.destination,
-                             UnfinishedDatagram{flow.entries.front().traffic_class})
-                .first;
-  if (datagram == unfinished_datagrams_.end()) return;
-  datagram->second.size += GetCharge(packet->payload().size());
-  if (!packet->has_more_fragments() || datagram->second.size > UINT16_MAX) {
-    unfinished_datagrams_.erase(datagram);
-  }
 }
 
 TapInputQueue::Flow& TapInputQueue::KeepFragmentOrder(Flow& flow) {
@@ -415,7 +378,7 @@ std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {
   // A flow that is served early repays that from its deficit.
   Flow& selected = front->entries.front()->push_time > link_time ? FindEarlierFlow(*front) : *front;
   // It also pays for the frames that must precede its own, so that other flows keep their turns.
-  Flow& flow = fragments_.empty() ? selected : FindUnfinishedFlow(KeepFragmentOrder(selected));
+  Flow& flow = fragments_.empty() ? selected : KeepFragmentOrder(selected);
   if (&flow != &selected && flow.entries.front()->packet_count > 1 && !run_policy_.can_accept()) {
     return std::nullopt;
   }
@@ -423,7 +386,6 @@ std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {
   last_queue_index_ = flow.entries.front()->queue_index;
   last_packet_count_ = flow.entries.front()->packet_count;
   Bytes frame = store_.GetFrame(*flow.entries.front().slot);
-  if (flow.fragment_count > 0) RecordFragment(flow, frame);
   frame = SignalCongestion(flow, frame, now - last_push_time_, now);
   const TrafficClass traffic_class = selected.traffic_class;
   RemoveEntry(flow, flow.entries.begin(), /*is_taken=*/true);
@@ -445,8 +407,7 @@ void TapInputQueue::RemoveEntry(Flow& flow, std::pmr::list<Entry>::iterator posi
   }
   flow.entries.erase(position);
   if (flow.fragment_count > 0) {
-    flow.fragment_count -=
-        fragments_.erase({flow.destination, entry.traffic_class, uint64_t{entry.position}});
+    flow.fragment_count -= fragments_.erase(GetFragmentKey(flow, entry));
   }
   store_.Remove(*entry.slot, is_taken);
   if (!flow.entries.empty() && flow.entries.front().traffic_class != flow.traffic_class) {
@@ -510,7 +471,6 @@ void TapInputQueue::ReleaseMemory() {
   class_flows_ = {};
   listed_classes_ = 0;
   open_datagrams_ = {};
-  unfinished_datagrams_.clear();
   free_flows_.clear();
   store_.ReleaseMemory();
   memory_.release();

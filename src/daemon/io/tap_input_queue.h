@@ -8,6 +8,7 @@
 #include <memory_resource>
 
 #include "core/config/class_plan.h"
+#include "daemon/io/destination_function.h"
 #include "daemon/io/held_fragments.h"
 #include "daemon/io/open_datagrams.h"
 #include "daemon/io/run_policy.h"
@@ -15,10 +16,9 @@
 
 namespace suvi {
 
-// Whether the switch can take a packet of the flow now.
+// Whether the switch can take a packet of the flow now. Flows of one class and destination get the
+// same answer.
 using FlowFilter = std::function<bool(const FlowKey& flow, TrafficClass traffic_class)>;
-// Flows of one class with the same result get the same answer from the FlowFilter.
-using DestinationFunction = std::function<size_t(const FlowKey& flow)>;
 
 // What a TAP host has sent and its link has yet to carry: the transmit queue of its NIC.
 //
@@ -29,10 +29,9 @@ using DestinationFunction = std::function<size_t(const FlowKey& flow)>;
 // have exact keys, and no frame is dropped for its delay. See journal/host-queues.md.
 //
 // Only the frames of the device's kUnpausedQueue are dropped, for lack of space. The caller
-// bounds the others by not reading their queues. The fragments for a destination and class leave in
-// the order in which they were queued, so that the scheduler does not spread a datagram; see
-// OpenDatagrams and HeldFragments. Another class passes only between datagrams, since new rules
-// can merge the two.
+// bounds the others by not reading their queues. The IPv4 fragments for a destination leave in the
+// order in which they were queued, whatever their classes, so that the scheduler does not spread a
+// datagram; see OpenDatagrams and HeldFragments. Those of IPv6 do so within each class.
 class TapInputQueue {
  public:
   struct Limits {
@@ -66,8 +65,6 @@ class TapInputQueue {
   }
   // Whether a frame remains that was read before the one with `serial`.
   [[nodiscard]] bool HasFrameBefore(uint64_t serial) const;
-  // Those with a queued fragment for that result of the DestinationFunction.
-  [[nodiscard]] ClassSet GetFragmentClasses(size_t destination) const;
   // The bytes that the frames of a device queue count for.
   [[nodiscard]] size_t GetBacklog(size_t queue_index) const { return backlogs_[queue_index]; }
   // Whether a device queue with a backlog must leave the rest of the store to higher classes.
@@ -147,12 +144,8 @@ class TapInputQueue {
   };
   using FlowList = std::list<Flow>;
 
-  // Of which the first fragment has left, and the last not.
-  struct UnfinishedDatagram {
-    TrafficClass traffic_class = kDefaultClass;
-    // Bounds what the rest can take ahead of other classes, and beyond its own class's pause.
-    size_t size = 0;
-  };
+  // A destination, a class or kTrafficClassCount for IPv4, and a position.
+  using FragmentKey = std::tuple<size_t, TrafficClass, uint64_t>;
 
   struct ClassFlows {
     // A flow stays listed, though empty, until it reaches the front of old_flows, so that it cannot
@@ -166,8 +159,17 @@ class TapInputQueue {
   };
 
   [[nodiscard]] size_t GetCharge(size_t frame_size, size_t packet_count = 1) const;
+  static FragmentKey GetFragmentKey(const Flow& flow, Entry entry) {
+    return {flow.destination,
+            flow.key.destination.is_ipv4() ? kTrafficClassCount : entry.traffic_class,
+            uint64_t{entry.position}};
+  }
+  // Returns the flow with the oldest fragment that the next frame of `flow` must follow, or null.
+  [[nodiscard]] Flow* FindEarlierFragment(const Flow& flow) const;
   [[nodiscard]] bool IsAccepted(const Flow& flow) const {
+    const Flow* earlier = FindEarlierFragment(flow);
     return can_accept_flow_(flow.key, flow.traffic_class) &&
+           (earlier == nullptr || can_accept_flow_(earlier->key, earlier->traffic_class)) &&
            (flow.entries.empty() || flow.entries.front()->packet_count == 1 ||
             run_policy_.can_accept());
   }
@@ -205,11 +207,6 @@ class TapInputQueue {
   Flow& FindEarlierFlowWithPorts(Flow& portless);
   Flow& FindPredecessor(Flow& flow);
   Flow& KeepFragmentOrder(Flow& flow);
-  // Returns the flow with the rest of a datagram that the next fragment of `flow` would interrupt,
-  // or else `flow`.
-  Flow& FindUnfinishedFlow(Flow& flow);
-  // For the first entry of `flow`, if it is a fragment.
-  void RecordFragment(const Flow& flow, Bytes frame);
   // Returns `frame`, which has waited for `delay`, or a marked copy.
   Bytes SignalCongestion(Flow& flow, Bytes frame, Duration delay, TimePoint now);
   void DropFromLargestFlows();
@@ -234,10 +231,8 @@ class TapInputQueue {
   // Only of the device queues that can be paused. They count toward no backlog.
   HeldFragments held_fragments_;
   uint64_t last_position_ = 0;
-  // The flows of the queued fragments, by their destination, class and position.
-  std::pmr::map<std::tuple<size_t, TrafficClass, uint64_t>, Flow*> fragments_{&memory_};
-  // By destination.
-  absl::flat_hash_map<size_t, UnfinishedDatagram> unfinished_datagrams_;
+  // The flows of the queued fragments.
+  std::pmr::map<FragmentKey, Flow*> fragments_{&memory_};
   // The flows that FindEarlierFlowWithPorts has yet to examine for the frame with that position.
   std::vector<FlowKey> keys_with_ports_;
   uint64_t portless_position_ = 0;

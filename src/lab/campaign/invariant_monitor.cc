@@ -77,11 +77,9 @@ void CheckHostPortBounds(const SimulatedSwitch& process, size_t rack_count, Clas
                                      (rack_count + 1) * config.max_run_packet_count);
   if (process.state() == ProcessState::kDead) return;
   for (const HostPortView& port : process.core().Inspect().host_ports) {
-    const size_t reserve =
-        port.has_used_gate_reserve ? std::popcount(used_classes) * SwitchLimits::kGateReserve : 0;
     Require(
         (!settings.ingress_buffer || port.ingress_packets <= GetIngressBound(process, port.port)) &&
-            port.egress_packets <= egress_bound + reserve,
+            port.egress_packets <= egress_bound,
         "{} has {} packets from and {} for host port {}, more than its buffers hold", config.name,
         port.ingress_packets, port.egress_packets, port.port);
   }

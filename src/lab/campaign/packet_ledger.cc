@@ -1,5 +1,7 @@
 #include "lab/campaign/packet_ledger.h"
 
+#include <utility>
+
 #include "lab/campaign/violation.h"
 
 namespace suvi {
@@ -30,6 +32,10 @@ void PacketLedger::RecordReceipt(HostIndex host, Bytes frame, TimePoint now) {
   require(entry.state != PacketState::kReceived, "duplicate");
   require(*id >= next_ids_[entry.flow], "reordered");
   require(host == flow.destination, "misdelivered");
+  if (entry.packet.fragment != FragmentKind::kWhole && flow.source_address.is_ipv4()) {
+    require(*id >= std::exchange(next_fragment_ids_[{flow.source, host}], *id + 1),
+            "passed by a later fragment");
+  }
   require(entry.packet.defect == FrameDefect::kNone, "defective packet forwarded");
   BuildTestFrame(flow, entry.packet, frame_);
   require(IsForwardedIntact(frame_, frame), "corrupted");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "lab/campaign/test_frames.h"
@@ -43,6 +44,9 @@ class PacketLedger {
   std::vector<TestFlow> flows_;
   // For each flow, one more than the id of the last packet received.
   std::vector<uint32_t> next_ids_;
+  // The same for the IPv4 fragments of each source and destination host. In their sender's order,
+  // Linux reassembles all datagrams that it would reassemble from a wire.
+  std::map<std::pair<HostIndex, HostIndex>, uint32_t> next_fragment_ids_;
   std::vector<LedgerEntry> entries_;
   std::vector<uint8_t> frame_;
 };

@@ -94,31 +94,83 @@ TEST_F(StreamHostPortTest, ConnectionPausesWithTheClassOfItsLastFrame) {
   EXPECT_EQ(ReceiveWaitingText(bulk_client), "");
 }
 
-TEST_F(StreamHostPortTest, DatagramsOfOneClassOnTwoConnectionsDoNotInterleave) {
-  const FileDescriptor client = ConnectClient(path);
-  const FileDescriptor bulk_client = ConnectClient(path, kBulkClass);
-  const auto send_datagram = [](const FileDescriptor& socket, uint16_t id, int fragment_count) {
-    for (int index = 0; index < fragment_count; ++index) {
+class TwoConnectionsTest : public StreamHostPortTest {
+ protected:
+  static constexpr int kFragmentCount = 3;
+  static constexpr ClassSet kAllButBulk = kAllClasses & ~GetClassBit(kBulkClass);
+
+  // Sends the fragments from `begin` to `end` of a datagram.
+  static void SendFragments(const FileDescriptor& socket, uint8_t dscp, uint16_t id, int begin = 0,
+                            int end = kFragmentCount) {
+    for (int index = begin; index < end; ++index) {
       const Frame frame = BuildFrame({.id = id,
                                       .payload_size = 100,
+                                      .type_of_service = static_cast<uint8_t>(dscp << 2),
                                       .protocol = IPPROTO_UDP,
                                       .fragment_field = static_cast<uint16_t>(
-                                          (index + 1 < fragment_count ? 0x2000 : 0) | index)});
+                                          (index + 1 < kFragmentCount ? 0x2000 : 0) | index)});
       ASSERT_TRUE(SendText(socket, EncodeFrame(std::string(frame.begin(), frame.end()))));
     }
-  };
-  send_datagram(bulk_client, 1, 3);
-  BeginBatch(true);
-  ASSERT_TRUE(port.ReadFrame(kAllClasses));
-  storage.CountFrame();
-  EXPECT_EQ(port.GetUnreadFragmentClasses(0), GetClassBit(kDefaultClass));
-  send_datagram(client, 2, 2);
-  std::vector<uint16_t> ids;
-  for (const std::string& frame : ReadUntilIdle()) {
-    ids.push_back(frame[kEthernetHeaderSize + kIpv4IdOffset + 1]);
   }
-  EXPECT_THAT(ids, ElementsAre(1, 1, 2, 2));
-  EXPECT_EQ(port.GetUnreadFragmentClasses(0), 0);
+  void SendBulkFragments(int begin, int end) { SendFragments(bulk_client_, 8, 1, begin, end); }
+  void SendOtherDatagrams() {
+    for (uint16_t id = 2; id < 12; ++id) SendFragments(client_, 0, id);
+  }
+  // Returns the identifications of one batch's frames.
+  std::vector<uint16_t> ReadIds(ClassSet classes, Duration time = {}, size_t max_count = SIZE_MAX) {
+    PollSet poll_set;
+    port.AddToPoll(poll_set, classes);
+    poll_set.Wait({});
+    port.BeginBatch(TimePoint(time));
+    std::vector<uint16_t> ids;
+    for (std::optional<Bytes> frame; ids.size() < max_count && (frame = port.ReadFrame(classes));
+         storage.CountFrame()) {
+      ids.push_back(ParseIpFrame(*frame).value().datagram_id());
+    }
+    port.FinishReading();
+    return ids;
+  }
+
+  const FileDescriptor client_ = ConnectClient(path);
+  const FileDescriptor bulk_client_ = ConnectClient(path, kBulkClass);
+};
+
+TEST_F(TwoConnectionsTest, FewFragmentsPassADatagramOfAPausedConnection) {
+  SendBulkFragments(0, kFragmentCount);
+  ASSERT_THAT(ReadIds(kAllClasses, {}, 1), ElementsAre(1));
+  SendOtherDatagrams();
+  EXPECT_EQ(ReadIds(kAllButBulk).size(), 8);
+  EXPECT_FALSE(port.HasBufferedFrame(kAllButBulk));
+  EXPECT_EQ(ReadIds(kAllButBulk, std::chrono::seconds(20)).size(), 0);
+  const std::vector<uint16_t> ids = ReadIds(kAllClasses, std::chrono::seconds(20));
+  ASSERT_EQ(ids.size(), 24);
+  EXPECT_EQ(ids[0], 1);
+  EXPECT_EQ(std::ranges::count(std::span(ids).first(10), 1), 2);
+}
+
+TEST_F(TwoConnectionsTest, DatagramThatAnEarlierProcessBeganIsAwaited) {
+  SendBulkFragments(1, kFragmentCount);
+  SendOtherDatagrams();
+  EXPECT_EQ(ReadIds(kAllButBulk).size(), 0);
+  const std::vector<uint16_t> ids = ReadIds(kAllClasses);
+  ASSERT_EQ(ids.size(), 32);
+  EXPECT_EQ(ids[0], 1);
+}
+
+TEST_F(TwoConnectionsTest, DatagramThatItsHostDoesNotContinueIsAwaitedUntilATimeout) {
+  SendBulkFragments(0, 1);
+  ASSERT_THAT(ReadIds(kAllClasses), ElementsAre(1));
+  SendOtherDatagrams();
+  EXPECT_EQ(ReadIds(kAllClasses, std::chrono::milliseconds(499)).size(), 8);
+  EXPECT_EQ(ReadIds(kAllClasses, std::chrono::milliseconds(500)).size(), 22);
+}
+
+TEST_F(TwoConnectionsTest, DatagramsWithOneIdentificationDoNotInterleave) {
+  SendBulkFragments(0, kFragmentCount);
+  ASSERT_THAT(ReadIds(kAllClasses, {}, 1), ElementsAre(1));
+  SendFragments(client_, 0, 1);
+  EXPECT_EQ(ReadIds(kAllButBulk).size(), 0);
+  EXPECT_EQ(ReadIds(kAllClasses).size(), 2 * kFragmentCount - 1);
 }
 
 TEST_F(StreamHostPortTest, WritesRunsAsTheirPacketsFrames) {

@@ -113,13 +113,43 @@ TEST_F(TapInputQueueTest, DatagramsOfClassesThatNewRulesHaveMergedDoNotInterleav
     }
     if (dscp == 8 && queue.Pop(now_)) storage.CountFrame();
   }
-  EXPECT_EQ(queue.GetFragmentClasses(0), GetClassBit(kBulkClass) | GetClassBit(kTrainingClass));
-  EXPECT_EQ(queue.GetFragmentClasses(1), 0);
   classes.dscp_classes[8] = classes.dscp_classes[34];
   for (; const std::optional<Bytes> frame = queue.Pop(now_); storage.CountFrame()) {
     dscp_values.push_back(ParseIpFrame(*frame).value().dscp());
   }
   EXPECT_THAT(dscp_values, ElementsAre(8, 34, 34));
+}
+
+// The datagrams are incomplete, so the queue holds none back.
+TEST_F(TapInputQueueTest, Ipv4FragmentsForOneHostKeepTheirOrderAndTheirClassesPauses) {
+  ClassSet readable_classes = kAllClasses & ~GetClassBit(kBulkClass);
+  TestStorage storage;
+  TapInputQueue queue(
+      kLimits,
+      [&](const FlowKey&, TrafficClass value) {
+        return (readable_classes & GetClassBit(value)) != 0;
+      },
+      storage.Get(), [](const FlowKey&) { return 0; });
+  for (const auto& [dscp, fragment_field] :
+       {std::pair<uint8_t, uint16_t>(8, 0x2000), {34, 0x2000}, {46, 0}}) {
+    queue.Push({},
+               BuildFrame({.port = dscp,
+                           .id = dscp,
+                           .type_of_service = static_cast<uint8_t>(dscp << 2),
+                           .protocol = IPPROTO_UDP,
+                           .fragment_field = fragment_field}),
+               now_);
+  }
+  const auto pop_dscp_values = [&] {
+    std::vector<int> values;
+    for (; const std::optional<Bytes> frame = queue.Pop(now_); storage.CountFrame())
+      values.push_back(ParseIpFrame(*frame).value().dscp());
+    return values;
+  };
+  EXPECT_THAT(pop_dscp_values(), ElementsAre(46));
+  EXPECT_FALSE(queue.HasAcceptedFlow());
+  readable_classes = kAllClasses;
+  EXPECT_THAT(pop_dscp_values(), ElementsAre(8, 34));
 }
 
 TEST_F(TapInputQueueTest, FlowsThatChangeTheirClassesStayInOrderWhileClassesPause) {

@@ -67,6 +67,41 @@ TEST_F(ClassTest, FlowThatAlternatesBetweenClassesNeverWaits) {
   ExpectAllInOrder();
 }
 
+// Each change that the host sees has taken a round trip.
+TEST_F(ClassTest, FlowThatOftenChangesItsClassWaitsForOneChangeAtATime) {
+  for (int count = 0; count < 10; ++count) {
+    for (const TrafficClass traffic_class : {kTrainingClass, kBulkClass})
+      SendPackets(traffic_class, 1, ClassOrder::kMaxFollowerCount + 2);
+  }
+  RunFor(500 * kStep);
+  ExpectAllInOrder();
+  EXPECT_THAT(std::span(classes_.begin(), std::ranges::unique(classes_).begin()),
+              ElementsAre(kTrainingClass, kBulkClass));
+}
+
+TEST_F(ClassTest, NoBatchExaminesTheWholeBacklogOfAFlowThatChangesItsClass) {
+  source_.config.settings.ingress_buffer = 64;
+  source_.config.settings.hold_buffer = 1 << 20;
+  RestartIngress();
+  uint64_t max_count = 0;
+  uint64_t previous_count = thread_work_count.scanned_entries;
+  const auto record_batch = [&] {
+    const uint64_t count = thread_work_count.scanned_entries;
+    max_count = std::max(max_count, count - std::exchange(previous_count, count));
+  };
+  SetRoute(false);
+  RunFor(100 * kStep, kAllClasses);
+  for (int count = 0; count < 600; ++count, record_batch()) {
+    SendPackets(count < 300 || count % 2 == 0 ? kBulkClass : kDefaultClass, 1, 100);
+    RunFor(kStep, kAllClasses);
+  }
+  SetRoute(true);
+  for (int count = 0; count < 50'000 && numbers_.size() < packet_number_; ++count, record_batch())
+    RunFor(kStep);
+  ExpectAllInOrder();
+  EXPECT_LT(max_count, 20'000);
+}
+
 TEST_F(ClassTest, OrphanWaitsForAllClassesAndNothingPassesIt) {
   SendPackets(kBulkClass, 1);
   SendPackets(kTrainingClass, 2);
@@ -88,7 +123,7 @@ TEST_F(ClassTest, FragmentsShareNoClassAndNoWaitWithAnotherFlow) {
   EXPECT_EQ(std::ranges::count(classes_, kBulkClass), 6);
 }
 
-TEST_F(ClassTest, FragmentsStayInOrderWithTheirFlowAndKeepTheirClass) {
+TEST_F(ClassTest, FragmentsStayInOrderWithTheirFlowAndReachTheirClass) {
   constexpr int kFragmentCount = 3;
   constexpr int kDatagramCount = 17;
   SendDatagram(kBulkClass, 1, 1);
@@ -98,7 +133,7 @@ TEST_F(ClassTest, FragmentsStayInOrderWithTheirFlowAndKeepTheirClass) {
   RunFor(10 * kStep, kBulkSet);
   RunFor(200 * kStep);
   ExpectAllInOrder();
-  EXPECT_EQ(std::ranges::count(classes_, kTrainingClass), kDatagramCount * kFragmentCount);
+  EXPECT_EQ(std::ranges::count(classes_, kTrainingClass), kDatagramCount * kFragmentCount - 1);
 }
 
 TEST_F(ClassTest, ChangeOfClassKeepsItsOrderAcrossARecovery) {

@@ -42,42 +42,5 @@ TEST(FairQueueTest, KeepsOrderWithinFlowsAndAroundFragments) {
   }
 }
 
-// `owner` stands for the source address. Some flows of two addresses share a bucket.
-TEST(FairQueueTest, PopIfKeepsTheOrderOfEachSourceAddress) {
-  Random random(1);
-  std::vector<Packet> packets(5000);
-  FairQueue<8> queue;
-  std::set<Packet*> queued;
-  for (Packet& packet : packets) {
-    packet.flow_hash = random.DrawBelow(12);
-    packet.owner = packet.flow_hash % 3;
-    packet.is_fragment = random.DrawBelow(10) == 0;
-    queue.Push(&packet);
-    queued.insert(&packet);
-    while (!queue.empty() && random.DrawBelow(100) < 50) {
-      const uint32_t owner = random.DrawBelow(4);
-      const auto has_owner = [&](const Packet* other) { return other->owner == owner; };
-      Packet* popped = owner == 3
-                           ? queue.Pop()
-                           : queue.PopIf([&](const Packet& other) { return has_owner(&other); });
-      if (popped == nullptr) {
-        ASSERT_TRUE(std::ranges::none_of(queued, has_owner));
-        continue;
-      }
-      ASSERT_TRUE(owner == 3 || has_owner(popped));
-      for (auto older = queued.begin(); *older != popped; ++older) {
-        if ((*older)->owner != popped->owner) continue;
-        ASSERT_FALSE(popped->is_fragment || (*older)->is_fragment);
-        ASSERT_NE(popped->flow_hash, (*older)->flow_hash);
-      }
-      queued.erase(popped);
-    }
-    size_t visited_count = 0;
-    queue.ForEach([&](const Packet& /*packet*/) { ++visited_count; });
-    ASSERT_EQ(visited_count, queued.size());
-    ASSERT_EQ(queue.size(), queued.size());
-  }
-}
-
 }  // namespace
 }  // namespace suvi

@@ -51,12 +51,6 @@ class RecordingRouter : public RecordRouter {
     ++round_trip_count;
   }
 
-  [[nodiscard]] ClassSet GetUnreadFragmentClasses(HostPortIndex /*port*/,
-                                                  HostIndex /*destination*/) const override {
-    return unread_fragment_classes;
-  }
-
-  ClassSet unread_fragment_classes = 0;
   Incarnation advertised = 0;
   bool is_suspect = false;
   bool can_send = true;

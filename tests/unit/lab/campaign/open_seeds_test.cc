@@ -60,12 +60,11 @@ TEST(KnownIssueTest, ListedCampaignSeedsMeetTheirDeadlines) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
 }
 
-// Both seeds pass without the FragmentGate.
-TEST(KnownIssueTest, IncompleteDatagramDelaysNoFragmentOfAnotherClass) {
+TEST(FragmentCampaignTest, IncompleteDatagramDelaysNoFragmentOfAnotherClass) {
   const bool has_violation =
       RunScenario(GenerateScenario(8'802'478, ScenarioVariant::kShortHold)).violation ||
       RunScenario(GenerateScenario(8'802'543, ScenarioVariant::kCrashes)).violation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
+  EXPECT_FALSE(has_violation);
 }
 
 // See journal/bugs/reports-enter-a-dead-end.md.

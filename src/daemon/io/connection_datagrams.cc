@@ -1,0 +1,86 @@
+#include "daemon/io/connection_datagrams.h"
+
+#include <algorithm>
+
+#include "core/wire/fragment.h"
+#include "daemon/io/open_datagrams.h"
+
+namespace suvi {
+namespace {
+
+// Linux's ipfrag_max_dist.
+constexpr size_t kReassemblyDistance = 64;
+constexpr size_t kMaxDatagramCount = kTrafficClassCount * kReassemblyDistance;
+
+}  // namespace
+
+// A connection waits only for a datagram that has been overtaken more than all of its own.
+TrafficClass ConnectionDatagrams::FindAwaitedConnection(TrafficClass connection, IpPacket fragment,
+                                                        size_t destination) const {
+  std::optional<size_t> own_count;
+  for (const Datagram& datagram : datagrams_) {
+    if (datagram.connection == connection)
+      own_count = std::max(own_count.value_or(0), datagram.overtaking_count);
+  }
+  const uint64_t hash = FragmentInfo(fragment).datagram_hash;
+  const auto awaited = std::ranges::find_if(datagrams_, [&](const Datagram& datagram) {
+    // Two sockets can use one identification, and the receiver would mix their datagrams.
+    return datagram.destination == destination &&
+           (!own_count || datagram.overtaking_count > *own_count) &&
+           (datagram.overtaking_count >= kMaxOvertakingCount || datagram.hash == hash);
+  });
+  return awaited != datagrams_.end() ? awaited->connection : connection;
+}
+
+std::vector<ConnectionDatagrams::Datagram>::iterator ConnectionDatagrams::FindDatagram(
+    TrafficClass connection, uint64_t hash) {
+  return std::ranges::find_if(datagrams_, [&](const Datagram& datagram) {
+    return datagram.hash == hash && datagram.connection == connection;
+  });
+}
+
+void ConnectionDatagrams::AddDatagram(const Datagram& datagram) {
+  if (datagrams_.size() == kMaxDatagramCount) datagrams_.erase(datagrams_.begin());
+  datagrams_.push_back(datagram);
+}
+
+void ConnectionDatagrams::RecordFrame(TrafficClass connection, std::optional<IpPacket> fragment,
+                                      size_t destination, TimePoint now) {
+  for (Datagram& datagram : datagrams_) {
+    const bool is_own = datagram.connection == connection;
+    datagram.frame_count += is_own ? 1 : 0;
+    if (fragment && datagram.destination == destination)
+      ++(is_own ? datagram.own_fragment_count : datagram.overtaking_count);
+  }
+  if (!fragment) return;
+  const FragmentInfo info(*fragment);
+  const auto datagram = FindDatagram(connection, info.datagram_hash);
+  const bool is_known = datagram != datagrams_.end();
+  const bool is_reversed = is_known ? datagram->is_reversed : info.is_last;
+  if (is_known) datagrams_.erase(datagram);
+  std::erase_if(datagrams_, [](const Datagram& other) {
+    return other.own_fragment_count >= kReassemblyDistance;
+  });
+  if (!(is_reversed ? info.is_first : info.is_last))
+    AddDatagram({info.datagram_hash, destination, connection, is_reversed, now});
+}
+
+void ConnectionDatagrams::Reopen(TrafficClass connection, IpPacket fragment, size_t destination,
+                                 TimePoint now) {
+  const uint64_t hash = FragmentInfo(fragment).datagram_hash;
+  if (FindDatagram(connection, hash) != datagrams_.end()) return;
+  AddDatagram({.hash = hash,
+               .destination = destination,
+               .connection = connection,
+               .time = now,
+               .overtaking_count = kMaxOvertakingCount});
+}
+
+bool ConnectionDatagrams::Expire(TrafficClass connection, bool has_unread_frame, TimePoint now) {
+  return std::erase_if(datagrams_, [&](const Datagram& datagram) {
+           return datagram.connection == connection && now - datagram.time >= kFragmentTimeout &&
+                  (!has_unread_frame || datagram.frame_count >= kReassemblyDistance);
+         }) > 0;
+}
+
+}  // namespace suvi

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <vector>
+
+#include "base/traffic_class.h"
+#include "base/units.h"
+#include "core/wire/ip_packet.h"
+
+namespace suvi {
+
+// The IPv4 datagrams of which a stream port has taken only some fragments, by connection.
+//
+// The fabric keeps the order in which a port takes its fragments for one destination. The port can
+// pause one connection while others go on, and Linux silently discards a datagram once 64 other
+// fragments of its source have come between two of its own.
+//
+// Invariant: other connections put at most kMaxOvertakingCount fragments between two of a datagram
+// that its connection continues. Connections are named by their class.
+class ConnectionDatagrams {
+ public:
+  // With none, a connection that always has an open datagram would stop the others.
+  static constexpr size_t kMaxOvertakingCount = 8;
+
+  // Returns the connection that must be read before `connection` may give `fragment`, or else
+  // `connection`. These waits form no cycle.
+  [[nodiscard]] TrafficClass FindAwaitedConnection(TrafficClass connection, IpPacket fragment,
+                                                   size_t destination) const;
+  // For each frame that the port takes. `fragment` is empty unless that is an IPv4 fragment.
+  void RecordFrame(TrafficClass connection, std::optional<IpPacket> fragment, size_t destination,
+                   TimePoint now);
+  // For an unread later fragment of a datagram that the port began before it had this object.
+  void Reopen(TrafficClass connection, IpPacket fragment, size_t destination, TimePoint now);
+  // Forgets the datagrams that `connection` has not continued within kFragmentTimeout, unless that
+  // may be because the port has not read it. Returns whether there were any.
+  bool Expire(TrafficClass connection, bool has_unread_frame, TimePoint now);
+
+ private:
+  struct Datagram {
+    uint64_t hash = 0;
+    size_t destination = 0;
+    TrafficClass connection = kDefaultClass;
+    // Its last fragment came first.
+    bool is_reversed = false;
+    // Of its latest fragment.
+    TimePoint time;
+    // Since then: the connection's frames; its fragments for `destination`; and the others' ones.
+    size_t frame_count = 0;
+    size_t own_fragment_count = 0;
+    size_t overtaking_count = 0;
+  };
+
+  std::vector<Datagram>::iterator FindDatagram(TrafficClass connection, uint64_t hash);
+  void AddDatagram(const Datagram& datagram);
+
+  // By the time of their latest fragment.
+  std::vector<Datagram> datagrams_;
+};
+
+}  // namespace suvi
