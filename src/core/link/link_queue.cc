@@ -16,6 +16,9 @@ constexpr size_t kReservedBufferDivisor = 16;
 constexpr double kMinLongFlowLength = 0.5;
 constexpr size_t kMaxStallCount = 64;
 
+// Of a class that waits for higher ones, behind the record that leaves.
+constexpr size_t kMinQueuePackets = 2;
+
 bool HasBudget(double budget, const DatagramWriter& writer) {
   return static_cast<double>(writer.byte_count()) < budget;
 }
@@ -44,7 +47,11 @@ bool LinkQueue::HasLocalCapacity(TrafficClass traffic_class, double budget) cons
     return false;
   }
   const auto higher_size = static_cast<double>(GetByteCountUpTo(traffic_class) - queue.byte_count);
-  const double min_size = budget * context_.classes.minimum_shares[traffic_class] / 100;
+  // A class that its share empties within a batch earns nothing in the rest of it.
+  const double min_size = budget * context_.classes.minimum_shares[traffic_class] / 100 +
+                          ((waiting_ & (GetClassBit(traffic_class) - 1)) != 0
+                               ? static_cast<double>(context_.limits.host_mtu)
+                               : 0);
   return static_cast<double>(queue.local_byte_count) < std::max(budget - higher_size, min_size);
 }
 
@@ -270,8 +277,14 @@ bool LinkQueue::WriteData(double budget, Rate rate, DatagramWriter& writer) {
       Discard(packet);
       continue;
     }
-    const double wait_ns =
-        std::max(static_cast<double>(wait.count()), relative_length * backlog_times_ns[index]);
+    // A class earns its minimum share only while it has a record here. So the wait behind higher
+    // classes must not shrink its windows to less than keeps one (RFC 8289, section 4.2).
+    const bool is_minimal_queue = (passed_ & GetClassBit(index)) != 0 &&
+                                  queue.byte_count < kMinQueuePackets * context_.limits.host_mtu;
+    passed_ = (passed_ | -GetClassBit(index + 1)) & waiting & ~GetClassBit(index);
+    const double wait_ns = is_minimal_queue ? 0
+                                            : std::max(static_cast<double>(wait.count()),
+                                                       relative_length * backlog_times_ns[index]);
     const uint8_t delay =
         relative_length >= kMinLongFlowLength && std::exchange(queue.has_overflowed, false)
             ? UINT8_MAX

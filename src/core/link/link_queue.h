@@ -121,6 +121,8 @@ class LinkQueue {
   PortIndex port_;
   // The classes that have records.
   ClassSet waiting_ = 0;
+  // Those for which a higher class has been sent since their latest record.
+  ClassSet passed_ = 0;
   // Those that had at the last PublishByteCounts.
   ClassSet published_ = 0;
   // A record is unchecked if its Packet::route_version differs.

@@ -24,6 +24,7 @@ struct SteadyFlow {
   HostIndex destination;
   // The payload's fraction of kLinkBps.
   double load;
+  uint8_t dscp = 0;
 };
 
 class SteadyFabric : public TestFabric {
@@ -58,7 +59,9 @@ class SteadyFabric : public TestFabric {
   static FlowTable MakeFlowTable(const std::vector<SteadyFlow>& flows) {
     FlowTable table;
     for (const SteadyFlow& flow : flows) {
-      table.AddFlow(MakeFlow(flow.source, flow.destination, flow.load * kLinkBps, 10s));
+      Flow entry = MakeFlow(flow.source, flow.destination, flow.load * kLinkBps, 10s);
+      entry.dscp = flow.dscp;
+      table.AddFlow(entry);
     }
     return table;
   }
