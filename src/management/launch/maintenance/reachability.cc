@@ -1,6 +1,50 @@
 #include "management/launch/maintenance/reachability.h"
 
+#include <deque>
+#include <set>
+
 namespace suvi {
+namespace {
+
+// Sources that can forward and reach each other have the same result, unless different switches
+// are outdated for them. So a fabric needs one search for each of its components.
+class SearchCache {
+ public:
+  SearchCache(const Topology& topology, const UsableGraph& graph)
+      : topology_(topology), graph_(graph) {
+    for (const auto& [id, rack_count] : graph.outdated_rack_counts) rack_counts_.insert(rack_count);
+  }
+
+  // `source` must ascend. The result is valid as long as this object.
+  const std::vector<bool>& GetReachableSwitches(SwitchId source) {
+    while (!rack_counts_.empty() && *rack_counts_.begin() <= source) {
+      rack_counts_.erase(rack_counts_.begin());
+      components_.clear();
+    }
+    const auto outdated = graph_.outdated_rack_counts.find(source);
+    const bool is_in_component =
+        graph_.can_forward[source] &&
+        (outdated == graph_.outdated_rack_counts.end() || outdated->second > source);
+    if (is_in_component) {
+      for (const std::vector<bool>* component : components_) {
+        if ((*component)[source]) return *component;
+      }
+    }
+    results_.push_back(FindReachableSwitches(topology_, graph_, source));
+    if (is_in_component) components_.push_back(&results_.back());
+    return results_.back();
+  }
+
+ private:
+  const Topology& topology_;
+  const UsableGraph& graph_;
+  // Those of the outdated switches, above the last source.
+  std::set<size_t> rack_counts_;
+  std::deque<std::vector<bool>> results_;
+  std::vector<const std::vector<bool>*> components_;
+};
+
+}  // namespace
 
 std::vector<bool> FindReachableSwitches(const Topology& topology, const UsableGraph& graph,
                                         SwitchId source) {
@@ -36,12 +80,15 @@ std::optional<std::array<SwitchId, 2>> FindDisconnectedSwitches(const Topology& 
                                                                 const UsableGraph& after,
                                                                 std::span<const SwitchId> ids) {
   // The later rack of a pair is the source, because a file that has it has the other too.
+  SearchCache before_searches(topology, before);
+  SearchCache after_searches(topology, after);
+  // By pair of searches: the number of destinations that have been compared.
+  std::map<std::pair<const void*, const void*>, size_t> compared_counts;
   for (size_t index = 1; index < ids.size(); ++index) {
-    const SwitchId source = ids[index];
-    const std::vector<bool> was_reachable = FindReachableSwitches(topology, before, source);
-    const std::vector<bool> is_reachable = FindReachableSwitches(topology, after, source);
-    for (const SwitchId destination : ids.first(index)) {
-      if (was_reachable[destination] && !is_reachable[destination]) return {{destination, source}};
+    const std::vector<bool>& was_reachable = before_searches.GetReachableSwitches(ids[index]);
+    const std::vector<bool>& is_reachable = after_searches.GetReachableSwitches(ids[index]);
+    for (size_t& count = compared_counts[{&was_reachable, &is_reachable}]; count < index; ++count) {
+      if (was_reachable[ids[count]] && !is_reachable[ids[count]]) return {{ids[count], ids[index]}};
     }
   }
   return std::nullopt;
