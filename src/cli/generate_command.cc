@@ -103,7 +103,8 @@ class GenerateCommand : public Command {
     ChoosePlacement();
     Topology topology = BuildTopology();
     if (!IsOnLoopback(topology) && file_.key_file.empty()) file_.key_file = kDefaultKeyFile;
-    if (cores_per_machine_ || ListMachines(topology).size() > 1) {
+    // A machine that is added later must have the same probe_period.
+    if (cores_per_machine_ || ListMachines(topology).size() > 1 || !IsOnLoopback(topology)) {
       file_.settings = topology.settings =
           ResolveIntervals(topology, cores_per_machine_.value_or(kAssumedCoresPerMachine));
     }

@@ -134,20 +134,16 @@ ClassRule ReadRule(const YamlValue& item, const Topology& topology, TrafficClass
     item.Fail(fmt::format("the rules may have at most {} ranges of addresses and ports in all",
                           ClassPlan::kMaxRangeCount));
   };
-  // An empty list would match every packet, which its author cannot have meant.
-  const auto get_items = [&](std::string_view key) {
-    std::vector<YamlValue> items = map.GetList(key);
-    if (items.empty() && map.Find(key) != nullptr) map.Get(key).Fail("the list is empty");
-    return items;
-  };
-  for (const YamlValue& host : get_items("hosts")) {
+  // An empty value would match every packet, which its author cannot have meant.
+  map.RequireValues();
+  for (const YamlValue& host : map.GetList("hosts")) {
     host.Parse([&](std::string_view text) { AddHosts(text, topology, names, rule.addresses); });
     if (rule.addresses.size() > 2 * kMaxRackCount * kMaxHostsPerRack) check_range_count();
   }
-  for (const YamlValue& entry : get_items("prefixes")) {
+  for (const YamlValue& entry : map.GetList("prefixes")) {
     rule.addresses.push_back(entry.Parse(ParseAddressRange));
   }
-  for (const YamlValue& entry : get_items("ports")) {
+  for (const YamlValue& entry : map.GetList("ports")) {
     rule.ports.push_back(entry.Parse(ParseRange<uint16_t>, 1, UINT16_MAX));
   }
   if (rule.protocol == 0 && rule.addresses.empty() && rule.ports.empty()) {
@@ -161,9 +157,18 @@ ClassRule ReadRule(const YamlValue& item, const Topology& topology, TrafficClass
   return rule;
 }
 
-std::string FormatRule(const ClassRule& rule) {
+// A range of hosts is written as `hosts` until `plan` has IPv6, so that it extends to a network6.
+std::string FormatRule(const ClassRule& rule, const AddressPlan& plan) {
   std::vector<std::string> prefixes;
+  std::vector<HostIndex> hosts;
   for (const auto& [first, last] : rule.addresses) {
+    const std::optional<HostLocation> first_host = plan.FindHost(first);
+    const std::optional<HostLocation> last_host = plan.FindHost(last);
+    if (!plan.has_ipv6() && first_host && last_host && first_host->rack == last_host->rack) {
+      for (HostLocation host = *first_host; host <= *last_host; ++host.port)
+        hosts.push_back(plan.GetHostIndex(host));
+      continue;
+    }
     for (IpAddress address = first == IpAddress::FromHalves(1, 0) && last.high > 1 ? IpAddress()
                                                                                    : first;
          ;) {
@@ -183,6 +188,7 @@ std::string FormatRule(const ClassRule& rule) {
     ports.push_back(first == last ? fmt::to_string(first) : fmt::format("{}-{}", first, last));
   }
   std::vector<std::string> fields;
+  if (!hosts.empty()) fields.push_back(fmt::format("hosts: [{}]", fmt::join(hosts, ", ")));
   if (!prefixes.empty()) fields.push_back(fmt::format("prefixes: [{}]", fmt::join(prefixes, ", ")));
   if (rule.protocol != 0) fields.push_back(fmt::format("protocol: {}", rule.protocol));
   if (!ports.empty()) fields.push_back(fmt::format("ports: [{}]", fmt::join(ports, ", ")));
@@ -227,7 +233,8 @@ void ReadClasses(Topology& topology, const YamlMap& root) {
   }
 }
 
-std::string FormatClass(const ClassPlan& plan, TrafficClass traffic_class) {
+std::string FormatClass(const ClassPlan& plan, TrafficClass traffic_class,
+                        const AddressPlan& addresses) {
   // The default class has what no other lists.
   std::string text = "{";
   if (traffic_class != kDefaultClass) {
@@ -240,18 +247,18 @@ std::string FormatClass(const ClassPlan& plan, TrafficClass traffic_class) {
   text += fmt::format("min_share: {}%", plan.minimum_shares[traffic_class]);
   std::vector<std::string> rules;
   for (const ClassRule& rule : plan.rules) {
-    if (rule.traffic_class == traffic_class) rules.push_back(FormatRule(rule));
+    if (rule.traffic_class == traffic_class) rules.push_back(FormatRule(rule, addresses));
   }
   if (!rules.empty()) text += fmt::format(", match: [{}]", fmt::join(rules, ", "));
   return text + "}";
 }
 
-std::string FormatClassesSection(const ClassPlan& plan) {
+std::string FormatClassesSection(const ClassPlan& plan, const AddressPlan& addresses) {
   if (plan == ClassPlan()) return "";
   std::string text = "classes:\n";
   for (TrafficClass traffic_class = 0; traffic_class < kTrafficClassCount; ++traffic_class) {
     text += fmt::format("  {}: {}\n", kTrafficClassNames[traffic_class],
-                        FormatClass(plan, traffic_class));
+                        FormatClass(plan, traffic_class, addresses));
   }
   return text;
 }

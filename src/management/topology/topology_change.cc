@@ -18,6 +18,9 @@ namespace {
 constexpr auto kFixedSettings =
     std::to_array<std::string_view>({"host_mtu", "probe_period", "unsafe_disable_ordering"});
 
+// With a period that is shorter than `auto` by more, probes overload the links or the machine.
+constexpr int kMaxAutoPeriodRatio = 4;
+
 // Indexed by SwitchId of one topology: the switch with the same name in another.
 using SwitchMatches = std::vector<std::optional<SwitchId>>;
 
@@ -56,13 +59,13 @@ std::string FindTapDevice(const Topology& topology, HostIndex host) {
   return tap == topology.taps.end() ? "none" : tap->device;
 }
 
+}  // namespace
+
 void RequireSameHosts(const Topology& running, const Topology& file) {
   const IpPrefix& network6 = running.addresses.network6;
-  const bool keeps_ipv6 = file.addresses.has_ipv6();
-  if (running.addresses.has_ipv6() &&
-      (!keeps_ipv6 || file.addresses.network6.address != network6.address)) {
-    RefuseFixedValue("network6", FormatIpPrefix(network6),
-                     keeps_ipv6 ? FormatIpPrefix(file.addresses.network6) : "none");
+  if (running.addresses.has_ipv6() && file.addresses.has_ipv6() &&
+      file.addresses.network6.address != network6.address) {
+    RefuseFixedValue("network6", FormatIpPrefix(network6), FormatIpPrefix(file.addresses.network6));
   }
   const size_t host_count = std::min(running.addresses.host_count(), file.addresses.host_count());
   for (HostIndex host = 0; host < host_count; ++host) {
@@ -70,7 +73,7 @@ void RequireSameHosts(const Topology& running, const Topology& file) {
       const HostLocation location = GetHostLocation(topology, host);
       const AddressPlan& addresses = topology.addresses;
       // A fabric can gain IPv6.
-      const bool has_ipv6 = addresses.has_ipv6() && running.addresses.has_ipv6();
+      const bool has_ipv6 = file.addresses.has_ipv6() && running.addresses.has_ipv6();
       return fmt::format(
           "{}/{}{} at {}", FormatIpv4Address(addresses.GetHostAddress(location)),
           addresses.rack_prefix_length,
@@ -87,6 +90,8 @@ void RequireSameHosts(const Topology& running, const Topology& file) {
     }
   }
 }
+
+namespace {
 
 void RequireSameLabels(const Topology& running, const Topology& file,
                        const SwitchMatches& matches) {
@@ -161,16 +166,21 @@ void AssignNewPorts(const Topology& running, const SwitchMatches& matches, Topol
 }
 
 // Returns `matches` without the switches that `file` moves to another machine. Both files have the
-// switches of `running`.
+// switches of `running`. A file that repeats every endpoint of the previous one moves only the
+// switches of the machines that it lacks.
 SwitchMatches ExcludeMovedSwitches(const Topology& running, const Topology& previous_file,
                                    const Topology& file, SwitchMatches matches) {
   const std::vector<MachineAddress> machines = ListMachines(file);
+  const SwitchMatches previous_matches = MatchSwitches(file, previous_file);
+  bool is_repeated = true;
   for (size_t id = 0; id < matches.size(); ++id) {
-    const MachineAddress machine = file.switches[id].endpoint.address;
+    is_repeated &=
+        file.switches[id].endpoint == previous_file.switches[previous_matches[id].value()].endpoint;
+  }
+  for (size_t id = 0; id < matches.size(); ++id) {
     const MachineAddress running_machine = running.switches[matches[id].value()].endpoint.address;
-    if (machine != running_machine &&
-        (machine != previous_file.switches[*matches[id]].endpoint.address ||
-         !std::ranges::binary_search(machines, running_machine))) {
+    if (file.switches[id].endpoint.address != running_machine &&
+        (!is_repeated || !std::ranges::binary_search(machines, running_machine))) {
       matches[id].reset();
     }
   }
@@ -212,32 +222,86 @@ void KeepEndpoints(const Topology& running, const Topology* previous_file, Switc
       kept_endpoints.size(), kept_endpoints.front()));
 }
 
-void ResolveChangedSettings(const Topology& running, const Topology* previous_file,
-                            TopologyChange& change) {
+// A max_probe_period below probe_period has no effect.
+Duration GetLongestPeriod(const Settings& settings) {
+  return std::max(settings.probe_period, settings.max_probe_period).value_or(Duration());
+}
+
+// Gives each `auto` setting of the target the value that `suvi up` would, beside the running
+// probe_period. One whose inputs are unchanged keeps its value, which `up` may have derived from
+// another `core_count`.
+void ResolveAutomaticSettings(const Topology& running, const Settings& previous_settings,
+                              double core_count, TopologyChange& change) {
+  const Settings& current = running.settings;
+  const auto resolve = [&](Topology topology, Settings settings, bool keeps_period) {
+    if (keeps_period) settings.probe_period = current.probe_period;
+    topology.settings = settings;
+    return ResolveSettings(topology, core_count);
+  };
+  Settings& settings = change.target.settings;
+  if (!settings.probe_period) {
+    const Duration period = resolve(change.target, settings, false).probe_period.value();
+    const std::string running_text = FormatDuration(current.probe_period.value());
+    // A machine that starts from the file resolves `auto` anew, and must agree with the others.
+    const bool has_new_inputs = ListMachines(change.target).size() > 1 ||
+                                period != resolve(running, previous_settings, false).probe_period;
+    if (has_new_inputs && period > kMaxAutoPeriodRatio * current.probe_period.value()) {
+      throw OperationError(fmt::format(
+          "changing probe_period from {0} to {1}, which auto gives for this file, needs `suvi "
+          "down` and `suvi up`; `--set probe_period={0}` keeps it",
+          running_text, FormatDuration(period)));
+    }
+    if (has_new_inputs && period != current.probe_period) {
+      change.kept_values.push_back(fmt::format("probe_period stays {}, although auto now gives {}",
+                                               running_text, FormatDuration(period)));
+    }
+    settings.probe_period = current.probe_period;
+  }
+  if (settings.probe_period != current.probe_period) {
+    RefuseFixedValue("probe_period", FormatDuration(current.probe_period.value()),
+                     FormatDuration(*settings.probe_period));
+  }
+  Settings previous = previous_settings;
+  // The previous file's batch_interval is void if its probe_period was.
+  if (previous.batch_interval) previous.batch_interval = current.batch_interval;
+  previous = resolve(running, previous, true);
+  Settings next = resolve(change.target, settings, true);
+  if (!previous_settings.max_probe_period && GetLongestPeriod(next) == GetLongestPeriod(previous))
+    next.max_probe_period = previous.max_probe_period;
+  const auto update = [&](auto field) {
+    if (!(settings.*field))
+      settings.*field = next.*field == previous.*field ? current.*field : next.*field;
+  };
+  update(&Settings::max_probe_period);
+  update(&Settings::batch_interval);
+  update(&Settings::underlay_mtu);
+}
+
+void ResolveChangedSettings(const Topology& running, const Topology& previous_file,
+                            bool has_same_switches, double core_count, TopologyChange& change) {
   Settings& settings = change.target.settings;
   const Settings& current = running.settings;
-  // A machine that starts from the file resolves `auto` anew, and must agree with the others.
-  if (!settings.probe_period && ListMachines(change.target).size() > 1) {
-    const Duration period =
-        ResolveSettings(change.target, kAssumedCoresPerMachine).probe_period.value();
+  if (has_same_switches &&
+      !std::ranges::includes(ListMachines(running), ListMachines(change.target))) {
+    // The new machine has started from the file, and its links need the running period.
+    const Duration period = ResolveSettings(change.target, core_count).probe_period.value();
     if (period != current.probe_period) {
-      change.kept_values.push_back(fmt::format("probe_period stays {}, although auto now gives {}",
-                                               FormatDuration(current.probe_period.value()),
-                                               FormatDuration(period)));
+      throw OperationError(fmt::format(
+          "refusing to move switches to a new machine, which gets probe_period {} from this file; "
+          "state the running {} in it, and start that machine again",
+          FormatDuration(period), FormatDuration(current.probe_period.value())));
     }
   }
   if (settings.probe_period && settings.probe_period != current.probe_period &&
-      (previous_file == nullptr || settings.probe_period == previous_file->settings.probe_period)) {
+      (!has_same_switches || settings.probe_period == previous_file.settings.probe_period)) {
     change.kept_values.push_back(fmt::format("probe_period stays {}, not {}, and batch_interval {}",
                                              FormatDuration(current.probe_period.value()),
                                              FormatDuration(*settings.probe_period),
                                              FormatDuration(current.batch_interval.value())));
-    settings.probe_period = settings.batch_interval = std::nullopt;
+    settings.probe_period = current.probe_period;
+    settings.batch_interval = current.batch_interval;
   }
-  if (!settings.probe_period) settings.probe_period = current.probe_period;
-  if (!settings.max_probe_period) settings.max_probe_period = current.max_probe_period;
-  if (!settings.batch_interval) settings.batch_interval = current.batch_interval;
-  if (!settings.underlay_mtu) settings.underlay_mtu = current.underlay_mtu;
+  ResolveAutomaticSettings(running, previous_file.settings, core_count, change);
 
   const auto current_values = FormatSettings(current);
   const auto values = FormatSettings(settings);
@@ -320,6 +384,8 @@ TopologyChange PlanTopologyChange(const Topology& running, const Topology& previ
     change.kept_values.emplace_back(
         "running hosts keep their indexes, and the new ones get the next");
   }
+  if (running.addresses.has_ipv6() && !file.addresses.has_ipv6())
+    RefuseFixedValue("network6", FormatIpPrefix(running.addresses.network6), "none");
   RequireSameHosts(running, change.target);
   const SwitchMatches matches = MatchSwitches(file, running);
   RequireSameLabels(running, file, matches);
@@ -331,15 +397,7 @@ TopologyChange PlanTopologyChange(const Topology& running, const Topology& previ
                                  std::ranges::count(matches, std::optional<SwitchId>()) == 0;
   KeepEndpoints(running, has_same_switches ? &previous_file : nullptr, matches, change);
   ListDifferences(running, change);
-  if (!file.settings.max_probe_period && previous_file.settings.max_probe_period) {
-    // The running value is the previous file's, and `auto` depends on no other setting.
-    Topology automatic = change.target;
-    automatic.settings = running.settings;
-    automatic.settings.max_probe_period.reset();
-    change.target.settings.max_probe_period =
-        ResolveSettings(automatic, core_count).max_probe_period;
-  }
-  ResolveChangedSettings(running, has_same_switches ? &previous_file : nullptr, change);
+  ResolveChangedSettings(running, previous_file, has_same_switches, core_count, change);
   return change;
 }
 
@@ -348,6 +406,12 @@ uint32_t ComputeTopologyDigest(const Topology& topology) {
   for (const auto& [name, description] : DescribeParts(topology)) {
     sum += HashText(fmt::format("{}: {}", name, description));
   }
+  Settings settings = topology.settings;
+  settings.max_probe_period = GetLongestPeriod(settings);
+  for (const auto& [name, value] : FormatSettings(settings))
+    sum += HashText(fmt::format("{}: {}", name, value));
+  for (TrafficClass index = 0; index < kTrafficClassCount; ++index)
+    sum += HashText(fmt::format("class {}: {}", index, FormatClass(topology.classes, index)));
   for (const auto& [location, host] : ListIrregularHostIndexes(topology.addresses))
     sum += MixBits(uint64_t{host} << 32 | location.rack << 8 | location.port);
   // The order of the racks gives the hosts their indexes and addresses.

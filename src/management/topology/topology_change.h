@@ -25,8 +25,11 @@ TopologyChange PlanTopologyChange(const Topology& running, const Topology& previ
                                   const Topology& file,
                                   double core_count = kAssumedCoresPerMachine);
 
-// Returns TopologyRevision::digest. It covers the file's `generation`, and the switches, endpoints,
-// links, hosts and prefixes in any order, but no setting: those may differ between machines.
+// Throws OperationError if a host that both have differs in its ToR, addresses or TAP device.
+void RequireSameHosts(const Topology& running, const Topology& file);
+
+// Returns TopologyRevision::digest. It covers the file's `generation`, the resolved settings, the
+// classes, and the switches, endpoints, links, hosts and prefixes in any order.
 uint32_t ComputeTopologyDigest(const Topology& topology);
 
 // Returns the switches of `topology` that `other` has on another machine.

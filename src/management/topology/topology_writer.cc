@@ -150,7 +150,7 @@ std::string FormatTopology(const Topology& topology) {
   if (topology.generation != 0) text += fmt::format("generation: {}\n", topology.generation);
   text += FormatSettingsSection(topology.settings) + FormatSwitchesSection(topology) +
           FormatLinksSections(topology) + FormatHostsSection(topology) +
-          FormatClassesSection(topology.classes);
+          FormatClassesSection(topology.classes, topology.addresses);
   if (!topology.servers.empty()) text += "servers:\n";
   for (const Server& server : topology.servers) {
     text += fmt::format("  - {{name: {}, hosts: [{}]}}\n", FormatScalar(server.name),

@@ -104,6 +104,13 @@ const YamlValue* YamlMap::Find(std::string_view key) const {
   return nullptr;
 }
 
+void YamlMap::RequireValues() const {
+  for (const YamlValue& entry : entries_) {
+    if (entry.is_null()) entry.Fail("the value is missing");
+    if (entry.GetListItems().empty()) entry.Fail("the list is empty");
+  }
+}
+
 const YamlValue& YamlMap::Get(std::string_view key) const {
   const YamlValue* entry = Find(key);
   if (entry == nullptr) value_.Fail(fmt::format("{} is missing", key));

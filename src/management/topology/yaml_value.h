@@ -83,6 +83,8 @@ class YamlMap {
   // Returns null if the key is absent.
   [[nodiscard]] const YamlValue* Find(std::string_view key) const;
   [[nodiscard]] const YamlValue& Get(std::string_view key) const;
+  // Fails on a key without a value or items, for a map in which an absent key means "any".
+  void RequireValues() const;
   // Returns the key's value, or the map if the key is absent, for attributing an error.
   [[nodiscard]] const YamlValue& FindOrSelf(std::string_view key) const {
     const YamlValue* entry = Find(key);

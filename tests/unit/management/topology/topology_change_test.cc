@@ -126,6 +126,46 @@ TEST(TopologyChangeTest, ClassRulesFollowTheHostsIndexes) {
             ParseClos(2, rule).classes);
 }
 
+TEST(TopologyChangeTest, DigestCoversSettingsAndClasses) {
+  const uint32_t digest = ComputeTopologyDigest(Resolve(ParseClos(2)));
+  for (const char* extra : {"settings: {policy: ecmp}", "classes: {bulk: {dscp: [5]}}"})
+    EXPECT_NE(ComputeTopologyDigest(Resolve(ParseClos(2, extra))), digest) << extra;
+}
+
+TEST(TopologyChangeTest, AutomaticSettingsFollowTheFile) {
+  const Topology first_file = ParseClos(2, "settings: {probe_period: 50ms}");
+  const Topology file = ParseClos(40, "settings: {probe_period: 50ms}");
+  const Topology running = Resolve(first_file);
+  Topology target = PlanTopologyChange(running, first_file, file).target;
+  EXPECT_NE(target.settings.batch_interval, running.settings.batch_interval);
+  const uint32_t digest = ComputeTopologyDigest(target);
+  target.settings = Resolve(file).settings;
+  EXPECT_EQ(ComputeTopologyDigest(target), digest);
+  // Another core count alone changes nothing.
+  EXPECT_THAT(PlanTopologyChange(running, first_file, first_file, 0.1).differences, IsEmpty());
+  EXPECT_THAT(DescribeRefusal(ParseClos(2, "links: [{link: 'tor-0-0:agg-0-1', rate: 50kbit}]")),
+              HasSubstr("which auto gives for this file"));
+}
+
+TEST(TopologyChangeTest, WrittenRuleExtendsToALaterNetwork6) {
+  const std::string rule = "classes: {bulk: {match: [{hosts: [1-2]}]}}\n";
+  const std::string network6 = "network6: fd00:5::/48\n";
+  EXPECT_EQ(ParseTopology(FormatTopology(ParseClos(2, rule)) + network6, "applied.yaml").classes,
+            ParseClos(2, rule + network6).classes);
+}
+
+TEST(TopologyChangeTest, NewMachineMustHaveTheRunningProbePeriod) {
+  EXPECT_THAT(DescribeRefusal(ParseClos(2,
+                                        "machines: [127.0.0.1, 127.0.0.2]\n"
+                                        "settings: {batch_interval: 6ms}")),
+              HasSubstr("state the running"));
+}
+
+TEST(TopologyChangeTest, RuleWithAKeyWithoutAValueIsInvalid) {
+  for (const char* rule : {"{protocol: tcp, hosts: }", "{protocol: , hosts: [1]}"})
+    EXPECT_THROW(ParseClos(2, fmt::format("classes: {{bulk: {{match: [{}]}}}}", rule)), InputError);
+}
+
 TEST(TopologyChangeTest, RefusesWithTheReason) {
   EXPECT_THAT(
       DescribeRefusal(ParseClos(2, "", 1)),
