@@ -44,6 +44,10 @@
 //     Responds {}, and then streams the records of daemon/control/capture_record.h.
 //   {"command": "reload_tap", "host_port": N}
 //     Opens or closes the port's TAP device, as its TAP file now says, and responds {}.
+//   {"command": "list_moves"}
+//     FabricMap::ListMoves: {"moves": [{"label": N, "generation": N, "address": N}, ...]}.
+//   {"command": "list_former_owners"}
+//     Ingress::ListFormerOwners: {"hosts": [[RACK, PORT], ...]}.
 //   {"command": "check_removal", "kept_port_count": N}
 //     Responds {"obstacle": "<text>"}: why the host ports from N on cannot be removed now without
 //     a loss, or an empty text. With N = 0, the packets in the switch's custody count too.

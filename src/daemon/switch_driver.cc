@@ -12,6 +12,7 @@
 #include "base/errors.h"
 #include "base/system_time.h"
 #include "core/link/link_terms.h"
+#include "core/routing/route_table.h"
 #include "core/runtime/packet.h"
 #include "core/runtime/switch_limits.h"
 #include "core/switch/query_relay.h"
@@ -77,7 +78,8 @@ std::optional<std::vector<uint8_t>> SwitchDriver::AnswerStrayHello(Bytes datagra
   }
   if (stray_hello_budget_ == 0) return std::nullopt;
   --stray_hello_budget_;
-  return BuildMoveNotice(config_, state_.counters().topology_revision, datagram, source);
+  return BuildMoveNotice(config_, state_.counters().topology_revision, datagram, source,
+                         core_.routes().map().ListMoves());
 }
 
 PortStorage SwitchDriver::GetPortStorage(HostPortIndex port) {

@@ -76,6 +76,18 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
     connection.Respond(ConvertToJson(core_.Inspect()));
   } else if (command == "inspect_map") {
     connection.Respond(FormatMapJson(core_.routes().map()));
+  } else if (command == "list_moves") {
+    nlohmann::json moves = nlohmann::json::array();
+    for (const auto& [label, placement] : core_.routes().map().ListMoves()) {
+      moves.push_back(
+          {{"label", label}, {"generation", placement.generation}, {"address", placement.address}});
+    }
+    connection.Respond({{"moves", moves}});
+  } else if (command == "list_former_owners") {
+    nlohmann::json hosts = nlohmann::json::array();
+    for (const HostLocation host : core_.ListFormerOwners())
+      hosts.push_back({host.rack, host.port});
+    connection.Respond({{"hosts", hosts}});
   } else if (command == "drain_by_proxy") {
     bool has_changed = false;
     for (const nlohmann::json& entry : request.at("switches")) {

@@ -232,6 +232,10 @@ std::optional<Duration> EmulatedSwitch::ExchangeEcho(EchoTarget target, TimePoin
   return parts_->core.echo().Exchange(target, start_time);
 }
 
+std::set<HostLocation> EmulatedSwitch::ListFormerOwners() const {
+  return parts_->core.ListFormerOwners();
+}
+
 QueryRelay& EmulatedSwitch::queries() { return parts_->core.queries(); }
 
 HopExplanation EmulatedSwitch::ExplainHop(uint32_t flow_hash, RackId destination) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "core/custody/custody_interface.h"
 #include "core/switch/echo_target.h"
@@ -110,6 +111,8 @@ class EmulatedSwitch {
   [[nodiscard]] HopExplanation ExplainHop(uint32_t flow_hash, RackId destination) const;
   // Only for a ToR; see RackEcho::Exchange.
   std::optional<Duration> ExchangeEcho(EchoTarget target, TimePoint start_time);
+  // See Ingress::ListFormerOwners.
+  [[nodiscard]] std::set<HostLocation> ListFormerOwners() const;
   [[nodiscard]] QueryRelay& queries();
 
  private:

@@ -154,14 +154,19 @@ std::optional<LinkTerms::Refusal> LinkTerms::CheckHello(const Hello& hello) {
 
 std::optional<std::vector<uint8_t>> BuildMoveNotice(const SwitchConfig& config,
                                                     const SharedRevision& revision, Bytes datagram,
-                                                    MachineAddress source) {
+                                                    MachineAddress source,
+                                                    std::span<const SwitchMove> flooded_moves) {
   const auto parsed = ParseDatagram(datagram);
   const auto* hello = std::get_if<Hello>(&parsed);
   if (hello == nullptr) return std::nullopt;
-  for (const auto& [label, placement] : config.moves) {
+  std::vector<SwitchMove> moves(flooded_moves.begin(), flooded_moves.end());
+  std::ranges::copy_if(config.moves, std::back_inserter(moves), [&](const SwitchMove& move) {
+    return move.placement.generation <= revision.Get().generation;
+  });
+  for (const auto& [label, placement] : moves) {
     const auto link = std::ranges::find(config.ports, label, &PortConfig::neighbor_label);
     if (link == config.ports.end() || placement.address == source ||
-        placement.generation > revision.Get().generation) {
+        placement.address != link->neighbor_endpoint.address) {
       continue;
     }
     LinkTerms terms(config, link - config.ports.begin(), &revision);

@@ -50,10 +50,12 @@ class LinkTerms {
 };
 
 // `datagram` has come from `source`, at which `config` has no neighbor. If it is the hello of a
-// neighbor that has moved away from there, returns the reply that tells it so.
+// neighbor that has moved away from there, returns the reply that tells it so. `flooded_moves` are
+// those of the map, which are all that a switch knows if it has started after the move.
 std::optional<std::vector<uint8_t>> BuildMoveNotice(const SwitchConfig& config,
                                                     const SharedRevision& revision, Bytes datagram,
-                                                    MachineAddress source);
+                                                    MachineAddress source,
+                                                    std::span<const SwitchMove> flooded_moves = {});
 
 // Returns why the link on `port` has no session although its neighbor runs, or an empty string.
 // For example "host_mtu differs: 1500 here, 9000 at agg-0-1".

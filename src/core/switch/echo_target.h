@@ -12,6 +12,10 @@ struct EchoTarget {
   // As kNoPort, but the ToR answers only while no host is connected from its port `source_port` on.
   // If that is 0, it must also have no packet in custody.
   static constexpr HostPortIndex kUnusedRack = kNoPort - 1;
+  // As kUnusedRack for all ports, but the ToR also waits for the answers of all others to kQuiesce.
+  static constexpr HostPortIndex kMovingRack = kNoPort - 2;
+  // The ToR answers once Ingress::QuiesceRack has succeeded for the requesting rack.
+  static constexpr HostPortIndex kQuiesce = kNoPort - 3;
 
   auto operator<=>(const EchoTarget&) const = default;
 

@@ -1,6 +1,7 @@
 #include "core/switch/rack_echo.h"
 
 #include "core/switch/host_port.h"
+#include "core/transport/ingress.h"
 
 namespace suvi {
 
@@ -11,12 +12,7 @@ bool RackEcho::HandleRecord(RoutedRecord record, std::span<HostPort> host_ports)
   const EchoTarget target{record.source_rack(), reader.Read<uint8_t>(), reader.Read<uint8_t>()};
   if (reader.failed()) return false;
   if (!is_reply) {
-    const size_t kept_port_count = std::min<size_t>(target.source_port, host_ports.size());
-    const bool is_unused =
-        (kept_port_count > 0 || context_.counters.GetInCustody() == 0) &&
-        std::ranges::none_of(host_ports.subspan(kept_port_count), &HostPort::is_connected);
-    if (target.port == EchoTarget::kNoPort ||
-        (target.port == EchoTarget::kUnusedRack && is_unused)) {
+    if (ShouldAnswer(target, host_ports)) {
       SendRecord(target, /*is_reply=*/true, send_time);
     } else if (target.port < host_ports.size()) {
       host_ports[target.port].SendEchoRequest({target.rack, target.source_port}, send_time);
@@ -26,6 +22,39 @@ bool RackEcho::HandleRecord(RoutedRecord record, std::span<HostPort> host_ports)
   if (send_time < TimePoint() || send_time > context_.now) return false;
   latest_replies_[target] = {send_time, context_.now - send_time};
   return true;
+}
+
+bool RackEcho::ShouldAnswer(EchoTarget target, std::span<HostPort> host_ports) {
+  if (target.port == EchoTarget::kNoPort) return true;
+  if (target.port == EchoTarget::kQuiesce) return ingress_.QuiesceRack(target.rack);
+  if (target.port != EchoTarget::kUnusedRack && target.port != EchoTarget::kMovingRack)
+    return false;
+  const size_t kept_port_count = std::min<size_t>(target.source_port, host_ports.size());
+  return (kept_port_count > 0 || context_.counters.GetInCustody() == 0) &&
+         std::ranges::none_of(host_ports.subspan(kept_port_count), &HostPort::is_connected) &&
+         (target.port == EchoTarget::kUnusedRack || PollQuiescence(host_ports.size()));
+}
+
+bool RackEcho::PollQuiescence(size_t port_count) {
+  uint64_t connection_count = 0;
+  for (size_t port = 0; port < port_count; ++port)
+    connection_count += context_.counters.host_ports[port].connection_count.Get();
+  // A connection ends the quiescence, and so may a restart of another ToR between two commands.
+  const Duration max_gap =
+      std::max<Duration>(std::chrono::seconds(1), context_.limits.stall_timeout);
+  if (std::exchange(connection_count_, connection_count) != connection_count ||
+      quiescence_poll_time_ < context_.now - max_gap) {
+    quiescence_start_time_ = context_.now;
+  }
+  quiescence_poll_time_ = context_.now;
+  bool has_all_answers = true;
+  for (size_t rack = 0; rack < context_.config.addresses.rack_count(); ++rack) {
+    if (rack == context_.config.id || router_.GetRouteStatus(rack) == RouteStatus::kNone) continue;
+    has_all_answers &=
+        Exchange({static_cast<RackId>(rack), EchoTarget::kQuiesce}, quiescence_start_time_)
+            .has_value();
+  }
+  return has_all_answers;
 }
 
 std::optional<Duration> RackEcho::Exchange(EchoTarget target, TimePoint start_time) {

@@ -47,6 +47,9 @@ class SwitchCore : private LinkListener, private QueryLinks {
 
   // Only for a ToR.
   [[nodiscard]] HostPort& GetHostPort(HostPortIndex port) { return edge_->GetHostPort(port); }
+  [[nodiscard]] std::set<HostLocation> ListFormerOwners() const {
+    return edge_ ? edge_->ingress().ListFormerOwners() : std::set<HostLocation>();
+  }
   [[nodiscard]] RackEcho& echo() { return edge_->echo(); }
 
   [[nodiscard]] std::vector<HostConnectionState> ListConnections() const {

@@ -24,6 +24,7 @@ Ingress::Ingress(SwitchContext& context, RecordRouter& router)
   paths_.reserve(context.config.addresses.rack_count());
   while (paths_.size() < context.config.addresses.rack_count())
     paths_.emplace_back(context.limits, common_window_, common_reorder_windows_);
+  QuiesceMovingRacks();
 }
 
 bool Ingress::HasCapacity(HostPortIndex source_port, ChannelKey key) {
@@ -173,6 +174,7 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
     channel->LoadReportedPackets(ack);
     channel->HandleAck(ack);
     if (ack.is_sealed || identity.is_recalling) HandleRecallReport(*channel, ack);
+    if (identity.awaits_recall) ResumeRack(source_rack, ack);
     Schedule(*channel);
     if (channel->IsIdle()) idle_keys_.push_back(key);
   } else if (ack.run_count > 0 && ack.cumulative < first_sequence_) {
@@ -229,6 +231,7 @@ void Ingress::UpdatePath(RackId rack) {
 
 void Ingress::EndPeriod() {
   PollUnsettledChannels();
+  PollQuiescedRacks();
   for (size_t count = 0; count < kPolledRacksPerPeriod; ++count) {
     polled_rack_ = (polled_rack_ + 1) % paths_.size();
     if (paths_[polled_rack_].PollRequest(context_.now, context_.limits))

@@ -73,6 +73,11 @@ class Ingress {
   // recall may be open.
   void FollowPrefixes();
   [[nodiscard]] bool has_open_recall() const { return !recalling_channels_.empty(); }
+  // Returns the hosts for which it has packets whose addresses now have another owner.
+  [[nodiscard]] std::set<HostLocation> ListFormerOwners() const;
+  // For a rack without hosts whose ToR is about to move: recalls the packets that were sent to it,
+  // and sends it no more until it reports a host. Returns whether no sent one remains.
+  bool QuiesceRack(RackId rack);
 
   [[nodiscard]] Duration GetRoundTrip(RackId rack) const {
     return paths_[rack].GetLatestDelay().round_trip();
@@ -128,6 +133,14 @@ class Ingress {
       ForEachChannelTo(HostLocation{rack, static_cast<HostPortIndex>(port)}, visit);
     }
   }
+  template <typename Visitor>
+  void ForEachPacket(Visitor visit) const {
+    channels_.ForEach([&](const IngressChannel& channel) {
+      channel.ForEachSentPacket(visit);
+      channel.ForEachQueuedPacket(visit);
+    });
+    for (const auto& [host, order] : class_orders_) order.ForEachWaitingPacket(visit);
+  }
   ChannelHistory& GetHistory(ChannelKey key) {
     return histories_.GetElement(key.traffic_class, GetHostIndex(key.host));
   }
@@ -163,6 +176,14 @@ class Ingress {
   void PrependPackets(HostLocation host, std::span<Packet* const> packets);
   void SetAwaitsRecall(HostLocation host, bool awaits_recall);
   void EndRecall(ChannelKey former_channel);
+  void OpenRecall(ChannelKey key);
+  void SkipRecalledSequences();
+  // These are in ingress_quiescence.cc.
+  void QuiesceMovingRacks();
+  void SuspendRack(RackId rack);
+  void PollQuiescedRacks();
+  void ResumeRack(RackId rack, const Ack& ack);
+  [[nodiscard]] bool HasPinnedPackets() const;
   // Call after anything that changes a channel.
   void Schedule(IngressChannel& channel);
   void UpdateDeadline(IngressChannel& channel);
@@ -194,6 +215,10 @@ class Ingress {
   std::set<ChannelKey> recalling_channels_;
   std::set<HostLocation> waiting_hosts_;
   TimePoint recall_deadline_ = kNever;
+  // Also those that return to the host to which they were sent.
+  bool pins_returned_packets_ = true;
+  // With the time since which their hosts have awaits_recall.
+  std::map<RackId, TimePoint> quiesced_racks_;
   // Of a channel that has not been used yet.
   uint64_t first_sequence_ = 1;
   RackWindow::Common common_window_{context_.config.host_ports.size() * ledger_.min_packet_count()};

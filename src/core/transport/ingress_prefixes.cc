@@ -41,8 +41,16 @@ void Ingress::FollowPrefixes() {
     std::ranges::copy(packets, std::back_inserter(all_packets));
   }
   BeginRecalls(pinned_destinations);
-  // As after a restart, later packets lie beyond the sequences that a seal covers. The skip counts
-  // from a stored sequence, or a restart could continue below a `base` that the egress ToR has.
+  SkipRecalledSequences();
+  for (const auto& [host, packets] : unsent_packets) PrependPackets(host, packets);
+  for (const ChannelKey key : recalling_channels_) RequestAnswer(key);
+  for (const HostLocation host : hosts)
+    ForEachChannelTo(host, [&](IngressChannel& channel) { Schedule(channel); });
+}
+
+// As after a restart, later packets lie beyond the sequences that a seal covers. The skip counts
+// from a stored sequence, or a restart could continue below a `base` that the egress ToR has.
+void Ingress::SkipRecalledSequences() {
   for (const ChannelKey key : recalling_channels_) {
     Destination& destination = GetDestination(key);
     uint64_t& next_sequence = destination.identity.next_sequence;
@@ -50,10 +58,17 @@ void Ingress::FollowPrefixes() {
       next_sequence = std::max(next_sequence, packet.sequence + 1 + kSequenceWindow);
     });
   }
-  for (const auto& [host, packets] : unsent_packets) PrependPackets(host, packets);
-  for (const ChannelKey key : recalling_channels_) RequestAnswer(key);
-  for (const HostLocation host : hosts)
-    ForEachChannelTo(host, [&](IngressChannel& channel) { Schedule(channel); });
+}
+
+std::set<HostLocation> Ingress::ListFormerOwners() const {
+  std::set<HostLocation> hosts;
+  ForEachPacket([&](const Packet& packet) {
+    if (packet.ip_size == 0) return;
+    const auto owner =
+        context_.config.addresses.FindOwner(GetDestinationAddress(packet.ip_packet()));
+    if (owner && owner != packet.destination) hosts.insert(packet.destination);
+  });
+  return hosts;
 }
 
 }  // namespace suvi

@@ -21,20 +21,28 @@ PacketRecord ReadRecord(Custody& custody, const Packet& packet) {
   return LoadRecord<PacketRecord>(custody.slots().GetRecord(packet.slot));
 }
 
-void CommitPin(Custody& custody, const Packet& packet, PacketRecord record) {
-  record.is_pinned = 1;
+void CommitRecord(Custody& custody, const Packet& packet, const PacketRecord& record) {
   custody.transaction().Write(custody.slots().GetRecord(packet.slot), record);
   custody.transaction().Commit();
 }
 
+void CommitPin(Custody& custody, const Packet& packet, PacketRecord record) {
+  record.is_pinned = 1;
+  CommitRecord(custody, packet, record);
+}
+
 // Makes `packet` the first that has not been sent to its destination.
-void CommitReturn(Custody& custody, const Packet& packet) {
+void CommitReturn(Custody& custody, const Packet& packet, bool always_pins) {
   PacketRecord record = ReadRecord(custody, packet);
+  if (always_pins ||
+      packet.destination != HostLocation{record.destination_rack, record.destination_port}) {
+    record.is_pinned = 1;
+  }
   record.number = -custody.transaction().number();
   record.target = 0;
   record.destination_rack = packet.destination.rack;
   record.destination_port = packet.destination.port;
-  CommitPin(custody, packet, record);
+  CommitRecord(custody, packet, record);
 }
 
 }  // namespace
@@ -115,6 +123,7 @@ HostLocation Ingress::FindRecallDestination(const Packet& packet) const {
 }
 
 void Ingress::BeginRecalls(const std::set<HostLocation>& pinned_destinations) {
+  pins_returned_packets_ = true;
   if (context_.config.addresses.prefixes.empty()) return;
   Custody& custody = *context_.custody;
   channels_.ForEach([&](const IngressChannel& channel) {
@@ -123,13 +132,17 @@ void Ingress::BeginRecalls(const std::set<HostLocation>& pinned_destinations) {
       if (owner == packet.destination) return;
       if (pinned_destinations.contains(owner))
         return CommitPin(custody, packet, ReadRecord(custody, packet));
-      recalling_channels_.insert(channel.key());
+      OpenRecall(channel.key());
       waiting_hosts_.insert(owner);
-      GetDestination(channel.key()).identity.is_recalling = true;
       SetAwaitsRecall(owner, true);
-      recall_deadline_ = context_.now + kRecallStallTimeouts * context_.limits.stall_timeout;
     });
   });
+}
+
+void Ingress::OpenRecall(ChannelKey key) {
+  recalling_channels_.insert(key);
+  GetDestination(key).identity.is_recalling = true;
+  recall_deadline_ = context_.now + kRecallStallTimeouts * context_.limits.stall_timeout;
 }
 
 // A seal can also be the answer to an earlier process, or arrive after the recall has ended.
@@ -142,7 +155,7 @@ void Ingress::HandleRecallReport(IngressChannel& channel, const Ack& ack) {
   }
   // After a kill, the earlier packets are still sent ones, and `base` is unchanged.
   for (size_t index = packets.size(); index-- > 0;)
-    CommitReturn(*context_.custody, *packets[index]);
+    CommitReturn(*context_.custody, *packets[index], pins_returned_packets_);
   for (const auto& [destination, first_packets] : returned_packets) {
     PrependPackets(destination, first_packets);
   }
@@ -170,7 +183,7 @@ void Ingress::EndRecall(ChannelKey former_channel) {
   if (!recalling_channels_.empty()) return;
   recall_deadline_ = kNever;
   for (const HostLocation host : std::exchange(waiting_hosts_, {})) {
-    SetAwaitsRecall(host, false);
+    SetAwaitsRecall(host, quiesced_racks_.contains(host.rack));
     ForEachChannelTo(host, [&](IngressChannel& waiting_channel) { Schedule(waiting_channel); });
   }
 }

@@ -1,8 +1,10 @@
 #include "daemon/holder/held_input.h"
 
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include "daemon/holder/holder_requests.h"
 #include "daemon/io/class_connection.h"
 #include "daemon/io/descriptor_passing.h"
 #include "daemon/io/frame_cursor.h"
@@ -23,6 +25,16 @@ uint64_t CountQueuedFrames(const FileDescriptor& socket, const StreamPosition& p
   return totals.frame_count + (totals.end.is_in_frame ? 1 : 0);
 }
 
+bool HasHeldClient(const HostIoState& state) {
+  if (state.is_tap || state.descriptors.empty()) return false;
+  const auto is_open = [](const FileDescriptor& socket) {
+    pollfd entry{.fd = socket.get()};
+    return poll(&entry, 1, 0) == 0;
+  };
+  return WaitForInput(state.descriptors[0], 0) ||
+         std::ranges::any_of(std::span(state.descriptors).subspan(1), is_open);
+}
+
 }  // namespace
 
 uint64_t CountHeldFrames(const HostIoState& state, const PortStorage& storage) {
@@ -37,6 +49,17 @@ uint64_t CountHeldFrames(const HostIoState& state, const PortStorage& storage) {
     frame_count += CountQueuedFrames(socket, was_read ? commits.input.Get().end : StreamPosition());
   }
   return frame_count;
+}
+
+std::bitset<kMaxHostsPerRack> FindHeldClients(const std::filesystem::path& directory,
+                                              const std::string& switch_name,
+                                              const ProcessCommits& commits) {
+  std::bitset<kMaxHostsPerRack> has_client;
+  for (size_t port = 0;
+       const HostIoState& state : FetchHeldPorts(directory, switch_name, commits)) {
+    has_client[port++] = HasHeldClient(state);
+  }
+  return has_client;
 }
 
 }  // namespace suvi

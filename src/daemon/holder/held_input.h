@@ -10,4 +10,10 @@ namespace suvi {
 // Completes an interrupted read in `storage`.
 uint64_t CountHeldFrames(const HostIoState& state, const PortStorage& storage);
 
+// By port: whether the holders of the dead ToR `switch_name` have an open stream connection, or one
+// that waits to be accepted.
+std::bitset<kMaxHostsPerRack> FindHeldClients(const std::filesystem::path& directory,
+                                              const std::string& switch_name,
+                                              const ProcessCommits& commits);
+
 }  // namespace suvi

@@ -46,6 +46,12 @@ TEST_F(MapRevisionTest, NewRevisionIsFloodedWithoutAChangeOfTheTopology) {
   EXPECT_EQ(GetMap(1).flooder().GetGeneration(0, MapEntryKind::kGrades), UINT32_MAX);
 }
 
+TEST_F(MapRevisionTest, HostCountOfARunningSwitchIsFloodedWithoutANewRevision) {
+  network_.switches.at(10).config.addresses.first_hosts.back() = 7;
+  RunPeriods();
+  EXPECT_EQ(GetNode(1, 10).host_count, 7);
+}
+
 TEST_F(MapRevisionTest, OnlyTheGenerationOfAnEqualDigestIsAdopted) {
   revisions_[0].Configure({3, 7});
   revisions_[1].Configure({0, 7});

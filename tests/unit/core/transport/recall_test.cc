@@ -75,6 +75,29 @@ class RecallScenario {
     if (sealed_report_count > old_count && random_() % 2 == 0) ReplayCopiesAfterRestart();
   }
 
+  // As `suvi apply` does: the hosts leave, and a ToR without state replaces the quiesced one.
+  void MoveEgress() {
+    for (HostPortIndex port = 0; port < kHostCount; ++port) {
+      WritePackets(port, SIZE_MAX);
+      SetConnected(port, false);
+    }
+    for (int period = 0; !ingress_->half.QuiesceRack(1); ++period) {
+      ASSERT_LT(period, 2000);
+      RunPeriod(/*is_reliable=*/random_() % 2 == 0);
+    }
+    AcceptPacket(random_() % kPrefixCount);
+    RunPeriod(/*is_reliable=*/false);
+    egress_.reset();
+    egress_counters_ = std::make_unique<SwitchCounters>();
+    egress_memory_ = std::make_unique<AnonymousCustodyMemory>(64 * kChunkSize);
+    RestartEgress();
+    ingress_->router.advertised = egress_->context.incarnation;
+    // SwitchCore discards the records of the fenced instance.
+    to_ingress_.clear();
+    ingress_->half.UpdatePath(1);
+    for (int period = 0; period < 3; ++period) RunPeriod(/*is_reliable=*/true);
+  }
+
   // Every host returns to a new egress process, which first gets all copies that were ever sent.
   void ReplayCopiesAfterRestart() {
     RestartEgress();
@@ -144,7 +167,7 @@ class RecallScenario {
 
   void RestartEgress() {
     egress_.reset();
-    egress_.emplace(MakeConfig(1), *egress_counters_, egress_memory_, random_(), to_ingress_);
+    egress_.emplace(MakeConfig(1), *egress_counters_, *egress_memory_, random_(), to_ingress_);
     egress_->context.now = now_;
     egress_->half.Restore({});
     for (HostPortIndex port = 0; port < kHostCount; ++port) SetConnected(port, is_connected_[port]);
@@ -164,6 +187,7 @@ class RecallScenario {
   void RunPeriod(bool is_reliable) {
     egress_->context.now = ingress_->context.now = now_ += ingress_->context.limits.probe_period;
     const size_t old_count = to_egress_.size();
+    ingress_->half.EndPeriod();
     ingress_->half.Poll();
     for (const Record& record : std::span(to_egress_).subspan(old_count)) {
       if (ParseRecord(record).is_data()) sent_copies_.push_back(record);
@@ -209,18 +233,22 @@ class RecallScenario {
   std::unique_ptr<SwitchCounters> ingress_counters_ = std::make_unique<SwitchCounters>();
   std::unique_ptr<SwitchCounters> egress_counters_ = std::make_unique<SwitchCounters>();
   AnonymousCustodyMemory ingress_memory_{64 * kChunkSize};
-  AnonymousCustodyMemory egress_memory_{64 * kChunkSize};
+  std::unique_ptr<AnonymousCustodyMemory> egress_memory_ =
+      std::make_unique<AnonymousCustodyMemory>(64 * kChunkSize);
   std::optional<TorProcess<Ingress>> ingress_;
   std::optional<TorProcess<Egress>> egress_;
 };
 
-void CheckRandomScenarios(bool moves_in_process) {
+void CheckRandomScenarios(bool moves_in_process, bool moves_tor = false) {
   constexpr uint64_t kSeedCount = 300;
   size_t sealed_seed_count = 0;
   for (uint64_t seed = 0; seed < kSeedCount && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     RecallScenario scenario(seed, moves_in_process);
-    for (int step = 0; step < 300; ++step) scenario.RunRandomStep();
+    for (int step = 1; step <= 300; ++step) {
+      scenario.RunRandomStep();
+      if (moves_tor && step % 100 == 0) scenario.MoveEgress();
+    }
     scenario.Finish();
     EXPECT_EQ(scenario.written_numbers.size(), scenario.accepted_count);
     EXPECT_EQ(scenario.GetConfirmedCount(), scenario.accepted_count);
@@ -232,6 +260,10 @@ void CheckRandomScenarios(bool moves_in_process) {
 TEST(RecallTest, EachPacketIsWrittenOnceAndInOrder) { CheckRandomScenarios(false); }
 TEST(RecallTest, EachPacketIsWrittenOnceAndInOrderWithoutANewProcess) {
   CheckRandomScenarios(true);
+}
+
+TEST(RecallTest, EachPacketIsWrittenOnceAndInOrderWhileTheTorMoves) {
+  CheckRandomScenarios(/*moves_in_process=*/true, /*moves_tor=*/true);
 }
 
 }  // namespace
