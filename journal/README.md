@@ -113,6 +113,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [edge-pipeline.md](edge-pipeline.md) | The ToR's packet path: pipelines, and fewer cache lines |
 | [tcp-runs.md](tcp-runs.md) | Large TCP segments as runs |
 | [sealing.md](sealing.md) | AES-GCM with a nonce that survives a snapshot |
+| [quiescence.md](quiescence.md) | Moving a ToR without losing the packets that wait for its hosts |
 | [switch-moves.md](switch-moves.md) | Moving a switch, and fencing its old instance |
 | [live-reconfiguration.md](live-reconfiguration.md) | Changing a running process |
 | [whole-fabric-queries.md](whole-fabric-queries.md) | Queries through the fabric |

@@ -52,7 +52,23 @@ Letting the former host's ToR forward the packets needs no new record. It was no
 **Cost.** After a move, a ToR that has packets in flight to the former host sends nothing to the new one until the former's ToR answers. If that is down, the wait is 10 probe periods and 8 round trips from the ToR's start.
 A packet is recalled once, so a second move before its delivery leaves it where it is.
 
+## Stages
+
+A ToR used to get its prefixes with the rest of its configuration, which [lost packets](bugs/prefix-moves-with-handovers.md) whenever the handovers took longer than `hold_timeout`.
+
+| Option | Result |
+|---|---|
+| Refuse a file that moves a prefix and needs a handover | Many files that work would be refused, and a rollback could not be |
+| Hand all ToRs over at once | No machine has the CPU time, and a bad configuration would stop every rack |
+| Split the file into up to three rollouts | After a killed command, the first would complete a file that the operator has abandoned, and rollbacks would stay unstaged |
+| **Patch the prefixes into each ToR's running configuration** | Chosen |
+
+A prefix whose new owner exists moves before anything else changes, and one for an added host after the last handover. Nested prefixes that change move together, so each address has its old or its new owner. A rollback is staged by the same code.
+A prefix that only appears or disappears needs no early stage. The first version gave it one, and a rollback then needed a paused ToR that would otherwise have been unchanged.
+
+Several machines apply a file at different times. The first would route to a port that does not exist yet, or cut off the rack from which the others must recall. Requiring an order of machines fails when two need each other, so all refuse those two combinations.
+
 ## The former host's route
 
 A namespace that loses a prefix gets a route to it only after the local ToRs have delivered what they had accepted, because it could send such packets back. One packet for any absent host made that wait last `hold_timeout`, whatever `--timeout` or a signal said.
-It is now a wait of the transaction, so a signal rolls back. At `--timeout` the move goes on, as it did at `hold_timeout`: a rollback would let an unrelated absent host prevent every move. The test is `test_packet_for_an_absent_host_does_not_block_a_prefix_move`.
+A first fix ended the wait at `--timeout` and went on. The ToRs now [name the former owners](bugs/route-precedes-packets-of-lost-prefix.md) for which they hold packets, so only those count, and the timeout rolls back.

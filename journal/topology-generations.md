@@ -20,13 +20,14 @@ Files of 0.4.0 have no number, scripts edit and copy them freely, and each machi
 `apply` gives a file without a number the generation with which another switch runs the same digest, or else one above the highest in the map. `up` starts it at 0, and each switch adopts the highest generation of its own digest.
 So machines with equal files converge on one number, whatever they missed, and machines that apply a file at the same time compute the same one.
 
-- **The digest has no settings.** `auto` is resolved on each machine, `applied.yaml` has resolved values, and the manual lets settings differ.
+- **The digest has the resolved settings.** It first had none, because `auto` is resolved on each machine, and so [hid a missed file](bugs/digest-omits-classes-and-settings.md).
+- **A new generation is above every move in the map,** which [can outlast all files](bugs/move-outranks-later-file.md) with that number.
 - **It includes a stated number.** Otherwise a machine would adopt generation 6 from a file that differs from its 5 only in a setting, and report a file that it has not applied.
 - **An older stated number is refused,** as is one that this or a reachable machine has for other content. `up` refuses nothing, since a machine that missed a file must still be able to start.
 - **Another digest is a warning of `health`, not a problem.** Files behind a relay differ in their addresses, and work.
 - **A machine floods the number only when its `apply` has finished.** Until then it floods the old one with a flag. A rollback therefore lowers no number, and the previous file is accepted after a killed command.
 
-Two sides of a partition can give one number to different files. `health` then names both, and the next file is above both.
+Two sides of a partition can give one number to different files. `health` then names both, and the next file is above both. Without `--force`, only one of them can have moved a switch.
 
 ## Where it is kept
 

@@ -48,7 +48,7 @@ expired. Whoever takes the lock now clears all leases.
 
 ## Rollback
 
-A rollback is the same rollout toward the previous topology, so it has no undo log. After a signal it gets one `--timeout`, since undoing hundreds of handovers takes minutes.
+A rollback is the same rollout toward the previous topology, so it has no undo log. After a signal it first got one `--timeout` in all, since undoing hundreds of handovers takes minutes. That [left large fabrics between two files](bugs/hangup-ends-rollback.md), so now only a second signal ends it.
 
 A removed ToR is asked whether it is empty, and later stopped by a request that repeats the check between two batches. Reading `in_custody` from outside would
 miss the frames that a closed connection still holds, and a client that connects just before the kill.

@@ -41,16 +41,14 @@ class ApplyCommand : public TransactionCommand {
 
     // A machine that starts later must agree with the others on the values that they kept.
     const std::filesystem::path applied_path = run_directory() / kAppliedFileName;
-    std::optional<PendingRunDirectoryFile> applied_file;
-    if (ListMachines(change.target).size() > 1 || !change.target.addresses.host_indexes.empty()) {
-      applied_file.emplace(applied_path, FormatPortableTopology(change.target));
-    }
+    const PendingRunDirectoryFile applied_file(applied_path, FormatPortableTopology(change.target));
     reconfiguration.Apply([&](const std::string& switch_name, std::string_view action) {
       fmt::print("{} {}\n", switch_name, action);
       static_cast<void>(std::fflush(stdout));
     });
-    if (applied_file) applied_file->Commit();
-    if (applied_file && !change.kept_values.empty()) {
+    applied_file.Commit();
+    if (!change.kept_values.empty() &&
+        (ListMachines(change.target).size() > 1 || !change.target.addresses.host_indexes.empty())) {
       fmt::print("to start a machine of this fabric, give `suvi up` a copy of {}\n",
                  applied_path.string());
     }

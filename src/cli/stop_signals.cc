@@ -29,7 +29,8 @@ std::optional<siginfo_t> StopSignals::TakeSignal() {
   const timespec no_wait = {};
   siginfo_t info = {};
   if (sigtimedwait(&signals_, &info, &no_wait) <= 0) return std::nullopt;
-  ++request_count_;
+  // One hangup can arrive twice: from the shell, and from the kernel when that exits.
+  if (info.si_signo != SIGHUP || request_count_ == 0) ++request_count_;
   return info;
 }
 

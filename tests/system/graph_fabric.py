@@ -28,13 +28,16 @@ SETTINGS = DEFAULT_SETTINGS | {"hold_timeout": "60s"}
 
 def write_graph(fabric: Fabric, switches: Mapping[str, int] = SWITCHES,
                 links: Sequence[object] = LINKS, machines: Mapping[str, str] | None = None,
-                settings: Mapping[str, str] | None = None, **sections: object) -> None:
-    """Writes the topology file. `machines` has the address of each switch that is not local."""
+                settings: Mapping[str, str] | None = None,
+                port_offsets: Mapping[str, int] | None = None, **sections: object) -> None:
+    """Writes the topology file. `machines` has the address of each switch that is not local, and
+    `port_offsets` the distance of each switch's UDP port from base_port."""
     fabric.topology.write_text(json.dumps({
         "base_port": fabric.base_port, "defaults": {"link_rate": "10Mbit"},
         "settings": {**SETTINGS, **(settings or {})}, "links": links,
         "switches": [{"name": name, "machine": (machines or {}).get(name, fabric.address)}
                      | ({"hosts": host_count} if host_count else {})
+                     | ({"port": fabric.base_port + port_offsets[name]} if port_offsets else {})
                      for name, host_count in switches.items()], **sections}))
 
 

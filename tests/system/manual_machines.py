@@ -218,8 +218,12 @@ def run_procedures(root: Path, link_rate_bps: int, load: float,
         testbed.run_block(testbed.format_cable_command(5, True))
         wait_until(lambda: "fenced" in {problem["cause"] for problem in testbed.list_problems(5)})
         yield run_step("rotate the key", blocks["Rotate the key"][0])
-        assert all("key_file: new.key" in (testbed.machines[index].directory / "fabric.yaml")
-                   .read_text() for index in indexes)
+        old_keys = {path.name: path.read_text() for path in root.glob("*.key")}
+        testbed.run_block(blocks["Rotate the key"][0])
+        (name,) = {path.name for path in root.glob("*.key")} - {*old_keys}
+        for directory in (testbed.machines[index].directory for index in indexes):
+            assert f"key_file: {name}\n" in (directory / "fabric.yaml").read_text()
+            assert old_keys == {old: (directory / old).read_text() for old in old_keys}
 
         recorder.stop_event.set()
         for host in old_hosts:

@@ -323,9 +323,9 @@ def test_any_file_follows_an_apply_that_was_killed_before_it_stopped_switches(st
     with fabric.spawn("apply", fabric.topology, *format_settings()) as process:
         wait_until(lambda: "tor-1-0" not in list_pids(fabric))
         process.kill()
-    # Either agg-1-0 gets another UDP port, or a new switch gets the one that it still has.
+    # Either agg-1-0 stays at its UDP port, or the file gives that to a new switch.
     fabric.generate(**LINE_SHAPE | shape)
-    assert "agg-1-0 stopped" in apply_file(fabric).stdout
+    assert ("agg-1-0 stopped" in apply_file(fabric).stdout) == (shape["pods"] == 1)
     assert_applied(fabric)
     assert {row["state"] for row in fabric.query("status")["switches"]} == {"running"}
 

@@ -1,15 +1,17 @@
 """Namespace hosts across `suvi apply` and `suvi restart`."""
 
+import json
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
-from graph_fabric import wait_for_line
+from graph_fabric import wait_for_line, write_graph
 from harness import TIMEOUT_S, Fabric, assert_delivery, format_settings, wait_until
 from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, run_in_host, run_ip
-from namespace_sockets import open_udp_socket, receive_numbers
+from namespace_sockets import open_udp_socket, receive_numbers, send_numbers
 from tap_faults import read_link_speed
 
 pytestmark = REQUIRES_ROOT
@@ -51,6 +53,8 @@ def test_higher_rate_and_route_of_a_lost_prefix_follow_the_tor(make_fabric) -> N
     fabric.start()
     add_namespaces(fabric, 0)
     namespace, old_pid = get_namespace(fabric, 0), fabric.get_switch("tor-0-0")["pid"]
+    config_path = Path(fabric.query("status")["directory"], "tor-0-0.json")
+    addresses = json.loads(config_path.read_text())["addresses"]
 
     def list_changes() -> list[bool]:
         return [read_link_speed(namespace) == 10, "192.0.2.0/24" in run_ip(namespace, "route")]
@@ -58,15 +62,14 @@ def test_higher_rate_and_route_of_a_lost_prefix_follow_the_tor(make_fabric) -> N
     write_hosts(fabric, "[{host: 7, prefixes: [192.0.2.0/24]}]", host_link_rate="10Mbit")
     with fabric.spawn("apply", fabric.topology, *format_settings()) as command:
         while command.poll() is None:
-            changes = list_changes()
-            assert not any(changes) or fabric.get_switch("tor-0-0")["pid"] != old_pid, changes
+            has_rate, has_route = list_changes()
+            assert not has_rate or fabric.get_switch("tor-0-0")["pid"] != old_pid
+            assert not has_route or json.loads(config_path.read_text())["addresses"] != addresses
     assert command.returncode == 0
     wait_until(lambda: list_changes() == [True, True])
 
 
-@pytest.mark.parametrize("is_interrupted", [False, True])
-def test_packet_for_an_absent_host_does_not_block_a_prefix_move(make_fabric,
-                                                                is_interrupted: bool) -> None:
+def test_packet_for_an_absent_host_does_not_block_a_prefix_move(make_fabric) -> None:
     fabric = make_fabric()
     settings = {"hold_timeout": "300s"}
     write_hosts(fabric, "[{host: 0, prefixes: [192.0.2.0/24]}]")
@@ -76,20 +79,57 @@ def test_packet_for_an_absent_host_does_not_block_a_prefix_move(make_fabric,
     fabric.connect_host(2).send_udp(fabric.query("status")["hosts"][5]["ip"], b"held")
     wait_until(lambda: fabric.get_totals()["accepted"] > 0)
     write_hosts(fabric, "[{host: 7, prefixes: [192.0.2.0/24]}]")
-    command = fabric.spawn("apply", fabric.topology, *format_settings(settings), "--timeout",
-                           "300s" if is_interrupted else "3s", stdout=subprocess.PIPE)
-    try:
+    fabric.run("apply", fabric.topology, *format_settings(settings), "--timeout=300s")
+    assert "192.0.2.0/24" in run_ip(get_namespace(fabric, 0), "route")
+    assert fabric.connect_host(5).receive_udp() == b"held"
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_namespace_gets_no_route_to_a_prefix_whose_packets_are_on_their_way(
+        make_fabric, is_interrupted: bool) -> None:
+    fabric = make_fabric()
+
+    def write_topology(owner: int) -> None:
+        write_graph(fabric, hosts=[{"host": owner, "prefixes": ["192.0.2.0/24"]}])
+        graph = json.loads(fabric.topology.read_text())
+        graph["switches"][0]["host_link_rate"] = "4kbit"
+        fabric.topology.write_text(json.dumps(graph))
+
+    write_topology(0)
+    fabric.run("up", fabric.topology)
+    add_namespaces(fabric, 0)
+    sender = fabric.connect_host(1)
+    # They take 46 s on the link of host 0.
+    for _ in range(16):
+        sender.send_udp("192.0.2.1", bytes(1400))
+    wait_until(lambda: fabric.get_totals()["accepted"] == 16)
+    write_topology(1)
+    with fabric.spawn("apply", fabric.topology, "--timeout", "300s" if is_interrupted else "1s",
+                      stdout=subprocess.PIPE) as command:
         if is_interrupted:
-            wait_for_line(command, "tor-0-0 updated")
-            # The wait for the packet begins a few probe periods later.
-            time.sleep(1)
+            wait_for_line(command, "tor-0 updated")
             command.terminate()
         command.communicate(timeout=TIMEOUT_S)
-    finally:
-        command.kill()
-    assert (command.returncode == 0) != is_interrupted
-    assert ("192.0.2.0/24" in run_ip(get_namespace(fabric, 0), "route")) != is_interrupted
-    assert fabric.connect_host(5).receive_udp() == b"held"
+    assert command.returncode != 0
+    assert "192.0.2.0/24" not in run_ip(get_namespace(fabric, 0), "route")
+
+
+def test_server_sends_from_a_prefix_while_that_changes_the_port(make_fabric) -> None:
+    fabric = make_fabric()
+    write_hosts(fabric, "[{host: 2, prefixes: [10.1.0.0/24]}]", rails=2)
+    fabric.start()
+    add_namespaces(fabric, "server-0", 7)
+    run_ip(get_namespace(fabric, 2), "address add 10.1.0.5/32 dev lo")
+    with (open_udp_socket(get_namespace(fabric, 2), "10.1.0.5") as sender,
+          open_udp_socket(get_namespace(fabric, 7))):
+        for owner in (0, 2, 0):
+            write_hosts(fabric, f"[{{host: {owner}, prefixes: [10.1.0.0/24]}}]", rails=2)
+            with fabric.spawn("apply", fabric.topology, *format_settings()) as command:
+                while command.poll() is None:
+                    send_numbers(sender, "198.18.3.3", [0])
+                    time.sleep(0.001)
+            assert command.returncode == 0
+    assert fabric.get_totals()["refused"]["invalid_source"] == 0
 
 
 def test_restored_device_follows_a_later_rate(fabric: Fabric) -> None:

@@ -35,12 +35,13 @@ def test_remote_rack_is_removed_only_without_hosts_and_packets(
         apply_graph(machine, machines=graph["machines"])
 
 
-def test_machine_without_a_tor_applies_after_the_racks_machine(
-        make_fabric: Callable[[], Fabric]) -> None:
+def test_machine_without_a_tor_asks_the_racks_tor(make_fabric: Callable[[], Fabric]) -> None:
     first, second, graph = start_graph_on_two_machines(make_fabric, "agg-0")
     wait_for_routes(first)
+    client = second.connect_host(2)
     assert_removal_is_refused(first, graph["machines"])
-    for machine in (second, first):
+    client.close()
+    for machine in (first, second):
         apply_graph(machine, machines=graph["machines"])
 
 
@@ -123,8 +124,13 @@ def test_host_of_a_remote_rack_is_removed_only_without_a_client(
 def test_host_is_removed_after_its_machine_if_a_dead_tor_prevents_the_check(
         make_fabric: Callable[[], Fabric], dead_tor: str) -> None:
     first, second, graph = start_with_larger_last_rack(make_fabric, "tor-0", "agg-0")
+    # Without a local ToR, a query asks tor-2.
+    client = second.connect_host(3) if dead_tor == "tor-0" else None
     (first if dead_tor == "tor-0" else second).run("fault", "kill", dead_tor)
     assert_host_removal_is_refused(first, graph)
+    if client:
+        client.close()
+        wait_until(lambda: not second.query("status")["hosts"][-1]["is_connected"])
     for machine in (second, first):
         apply_graph(machine, **graph)
 

@@ -17,6 +17,7 @@
 #include "daemon/control/switch_config_json.h"
 #include "management/client/control_client.h"
 #include "management/launch/action_log.h"
+#include "management/launch/apply/stopped_switches.h"
 #include "management/launch/cpu_assignment.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/generation.h"
@@ -108,6 +109,7 @@ void ClearGauges(SwitchCounters& counters) {
     link.is_up.Set(0);
     link.is_degraded.Set(0);
     link.queue_bytes.Set(0);
+    for (LinkClassCounters& link_class : link.classes) link_class.queue_bytes.Set(0);
     link.mismatch_number.Set(0);
   }
 }
@@ -180,7 +182,9 @@ Fabric Fabric::StoreTopology(const Topology& topology, const TopologyTexts& text
     const std::optional<SwitchId> id = FindLocalSwitch(config.label);
     if (id) cpus[index] = cpus_[*id];
     const SwitchProcess process(directory_, config.name);
-    if (id || process.IsAlive() || fs::exists(directory_ / GetCustodyFileName(config.name))) {
+    const bool is_restored = !id && RestoreStoppedSwitch(directory_, config.name);
+    if (id || is_restored || process.IsAlive() ||
+        fs::exists(directory_ / GetCustodyFileName(config.name))) {
       const fs::path path = directory_ / GetStateFileName(config.name);
       const size_t size =
           id ? GetSharedState(*id).GetRequiredSize(config)
@@ -210,12 +214,15 @@ bool Fabric::HasPreviousTopology() const {
 std::optional<Fabric> Fabric::FindPreviousFabric() const {
   if (!HasPreviousTopology()) return std::nullopt;
   const auto manifest = nlohmann::json::parse(ReadTextFile(directory_ / kPreviousManifestFileName));
-  const Topology topology = ParseTopologyJson(manifest.at("topology").get<std::string>());
+  const std::string text = manifest.at("topology");
+  const Topology topology = ParseTopologyJson(text);
   std::vector<SwitchId> ids = manifest.at("switches");
   std::erase_if(ids, [&](SwitchId id) {
     return !fs::exists(directory_ / GetStateFileName(topology.switches[id].name));
   });
-  return Fabric(directory_, topology, ids, std::vector<std::vector<int>>(ids.size()));
+  Fabric fabric(directory_, topology, ids, std::vector<std::vector<int>>(ids.size()));
+  fabric.texts_ = {text, manifest.value("applied_file", text)};
+  return fabric;
 }
 
 void Fabric::ForgetPreviousTopology(const Fabric& previous) const {

@@ -2,15 +2,19 @@
 
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/errors.h"
 #include "core/config/values.h"
-#include "management/launch/maintenance/fabric_view.h"
+#include "management/launch/maintenance/drain_record.h"
 #include "management/topology/topology_change.h"
 
 namespace suvi {
 namespace {
 
-void RequireNewGeneration(const Fabric& fabric, const FabricView& view, TopologyRevision next) {
+void RequireNewGeneration(const Fabric& fabric, const FabricView& view,
+                          const std::map<SwitchId, Placement>& contradicted_moves,
+                          TopologyRevision next) {
   const TopologyRevision running = ReadRevision(fabric);
   const auto refuse = [&](const std::string& reason) {
     throw OperationError(
@@ -22,6 +26,11 @@ void RequireNewGeneration(const Fabric& fabric, const FabricView& view, Topology
   }
   if (next.generation == running.generation)
     refuse("this machine runs another file with that number");
+  for (const auto& [id, placement] : contradicted_moves) {
+    if (placement.generation < next.generation) continue;
+    refuse(fmt::format("generation {} has moved a switch to machine {}", placement.generation,
+                       FormatIpv4Address(placement.address)));
+  }
   if (view.empty()) return;
   for (const SwitchId id : FindReachedSwitches(fabric, view)) {
     const TopologyRevision other = view[id].revision;
@@ -29,6 +38,17 @@ void RequireNewGeneration(const Fabric& fabric, const FabricView& view, Topology
     refuse(fmt::format("machine {} runs another file with that number",
                        FormatIpv4Address(fabric.topology().switches[id].endpoint.address)));
   }
+}
+
+// Whether this machine is in the majority, all of which runs the file with `digest`.
+bool IsOnlyFileOfMajority(const Fabric& fabric, const FabricView& view, uint32_t digest) {
+  if (view.empty()) return false;
+  const std::set<SwitchId> reached = FindReachedSwitches(fabric, view);
+  return HasMostRacks(fabric, reached) && std::ranges::all_of(reached, [&](SwitchId id) {
+           // The entry of a fenced neighbor is that of its other instance, which may be gone.
+           return fabric.IsLocal(id) || view[id].revision.digest == digest ||
+                  view[id].address != fabric.topology().switches[id].endpoint.address;
+         });
 }
 
 }  // namespace
@@ -48,19 +68,56 @@ void PublishRevision(const Fabric& fabric, TopologyRevision revision) {
   }
 }
 
-TopologyRevision ChooseRevision(const Fabric& fabric, const Topology& target) {
+FloodedMoves RequestMoves(const Fabric& fabric) {
+  for (const SwitchId id : ListLocalSwitchesByReach(fabric)) {
+    try {
+      const nlohmann::json response =
+          fabric.SendRequest(id, {{"command", "list_moves"}}, kMapResponseTimeout);
+      FloodedMoves moves;
+      for (const nlohmann::json& move : response.at("moves"))
+        moves[move.at("label")] = {move.at("generation"), move.at("address")};
+      return moves;
+    } catch (const OperationError&) {
+      continue;
+    }
+  }
+  return {};
+}
+
+std::map<SwitchId, Placement> ListContradictedMoves(const FloodedMoves& moves,
+                                                    const Topology& topology) {
+  if (moves.empty()) return {};
+  const SwitchLabels labels(topology);
+  std::map<SwitchId, Placement> contradicted_moves;
+  for (const auto& [label, placement] : moves) {
+    const std::optional<SwitchId> id = labels.FindSwitch(label);
+    if (id && topology.switches[*id].endpoint.address != placement.address)
+      contradicted_moves[*id] = placement;
+  }
+  return contradicted_moves;
+}
+
+TopologyRevision ChooseRevision(const Fabric& fabric, const FloodedMoves& moves,
+                                const Topology& target) {
   const TopologyRevision running = ReadRevision(fabric);
+  const TopologyRevision unchanged{running.generation, running.digest};
   TopologyRevision next{target.generation, ComputeTopologyDigest(target)};
-  if (next.digest == running.digest) return {running.generation, running.digest};
+  const std::map<SwitchId, Placement> contradicted_moves = ListContradictedMoves(moves, target);
+  const bool is_running = next.digest == running.digest;
+  if (is_running && (contradicted_moves.empty() || target.generation != 0)) return unchanged;
   const bool has_remote_switches =
       fabric.local_switches().size() < fabric.topology().switches.size();
   const FabricView view =
       has_remote_switches ? ReadFabricView(fabric).value_or(FabricView()) : FabricView();
+  // Otherwise no machine has the file of those moves any longer, and a new generation ends them.
+  if (is_running && !IsOnlyFileOfMajority(fabric, view, next.digest)) return unchanged;
   if (target.generation != 0) {
-    RequireNewGeneration(fabric, view, next);
+    RequireNewGeneration(fabric, view, contradicted_moves, next);
     return next;
   }
   uint32_t highest_generation = running.generation;
+  for (const auto& [label, placement] : moves)
+    highest_generation = std::max(highest_generation, placement.generation);
   for (const SwitchConditions& other : view) {
     highest_generation = std::max(highest_generation, other.revision.generation);
     if (other.revision.digest != next.digest) continue;

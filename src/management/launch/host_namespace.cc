@@ -506,23 +506,6 @@ void AddSharedNamespace(const Fabric& fabric, std::span<const HostIndex> hosts,
   }
 }
 
-void WaitForAcceptedPackets(Transaction& transaction) {
-  const Fabric& fabric = transaction.fabric();
-  std::map<SwitchId, uint64_t> accepted_counts;
-  for (const SwitchId id : fabric.local_switches()) {
-    accepted_counts[id] = fabric.ReadCounters(id).accepted.Get();
-  }
-  const TimePoint hold_deadline = GetMonotonicTime() + fabric.topology().settings.hold_timeout;
-  // The packets that remain may be for any absent host, which must not prevent the move.
-  std::ignore = transaction.WaitUntil([&] {
-    std::erase_if(accepted_counts, [&](const auto& entry) {
-      const SwitchCounters counters = fabric.ReadCounters(entry.first);
-      return counters.accepted.Get() - counters.GetInCustody() >= entry.second;
-    });
-    return accepted_counts.empty() || GetMonotonicTime() >= hold_deadline;
-  });
-}
-
 bool ReconcileHostNamespaces(const Fabric& fabric) {
   try {
     UpdateHostsFiles(fabric);

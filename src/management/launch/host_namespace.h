@@ -50,11 +50,8 @@ void FinishDeviceRemoval(const Fabric& fabric, HostLocation location, const TapR
 // Brings the routes of the local hosts' namespaces to fabric.topology(). A failure
 // is only a warning, because the namespace's user may have changed its device. Returns false if the
 // route for a prefix that a host loses must wait for the ToRs. The caller then
-// reconfigures them, calls WaitForAcceptedPackets, and calls this again.
+// reconfigures them, waits for those packets, and calls this again.
 bool ReconcileHostNamespaces(const Fabric& fabric);
-// Waits until each local ToR has confirmed or given up as many packets as it has accepted so far,
-// for at most hold_timeout and the timeout of `transaction`.
-void WaitForAcceptedPackets(Transaction& transaction);
 
 // Whether `host` has a TAP device and a dead ToR, whose next start would forward its packets.
 bool HasTapInputForDeadTor(const Fabric& fabric, HostIndex host);

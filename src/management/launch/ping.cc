@@ -4,7 +4,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/system_time.h"
-#include "core/switch/echo_target.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/io/tap_device.h"
 
@@ -85,23 +84,20 @@ std::vector<HostIndex> ListFreeHosts(const Fabric& fabric) {
   return hosts;
 }
 
-std::vector<RackId> PollUsedRacks(const Fabric& fabric, RackId source,
-                                  std::span<const RackId> racks, const AddressPlan& next,
-                                  TimePoint start_time) {
+std::vector<EchoTarget> PollEchoTargets(Inspector& inspector, RackId source,
+                                        std::span<const EchoTarget> targets, TimePoint start_time) {
   PendingPairs pending;
-  for (const RackId rack : racks) {
-    const HostPortIndex kept_port_count = rack < next.rack_count() ? next.GetHostCount(rack) : 0;
-    pending.try_emplace({rack, EchoTarget::kUnusedRack, kept_port_count});
-  }
+  for (const EchoTarget target : targets) pending.try_emplace(target);
   PingResult result;
   EchoRequests poll;
   poll.AddRack(source, start_time, pending);
-  for (size_t index = 0; index < poll.requests.size(); ++index)
-    poll.HandleResponse(index, fabric.SendRequest(source, poll.requests[index].second), pending,
-                        result);
-  std::vector<RackId> used_racks;
-  for (const auto& [target, pairs] : pending) used_racks.push_back(target.rack);
-  return used_racks;
+  const std::vector<nlohmann::json> responses = inspector.SendRequests(poll.requests);
+  for (size_t index = 0; index < responses.size(); ++index) {
+    if (!responses[index].is_null()) poll.HandleResponse(index, responses[index], pending, result);
+  }
+  std::vector<EchoTarget> silent_targets;
+  for (const auto& [target, pairs] : pending) silent_targets.push_back(target);
+  return silent_targets;
 }
 
 PingResult PingHosts(Inspector& inspector, std::span<const PingRequest> requests, Duration timeout,

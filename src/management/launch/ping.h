@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "core/switch/echo_target.h"
 #include "management/launch/inspect/inspector.h"
 
 namespace suvi {
@@ -30,11 +31,10 @@ struct PingResult {
 // machine.
 std::vector<HostIndex> ListFreeHosts(const Fabric& fabric);
 
-// Returns those of `racks` that have not told the local ToR `source` since `start_time` that all
-// of their parts that `next` lacks are unused, and asks them again.
-std::vector<RackId> PollUsedRacks(const Fabric& fabric, RackId source,
-                                  std::span<const RackId> racks, const AddressPlan& next,
-                                  TimePoint start_time);
+// Returns those of `targets` that have not answered the ToR `source` since `start_time`, which is
+// on the clock of its machine, and asks them again.
+std::vector<EchoTarget> PollEchoTargets(Inspector& inspector, RackId source,
+                                        std::span<const EchoTarget> targets, TimePoint start_time);
 
 // Gives up when no reply has arrived for `timeout`. `on_progress` gets the number of replies so
 // far.

@@ -10,6 +10,11 @@
 
 namespace suvi {
 
+SwitchConfig ReadRunningConfig(const Fabric& fabric, SwitchId id) {
+  const std::string& name = fabric.topology().switches[id].name;
+  return ParseSwitchConfigJson(ReadTextFile(fabric.directory() / GetConfigFileName(name)));
+}
+
 std::vector<ConfigFile> FormatConfigFiles(std::vector<SwitchConfig> configs) {
   std::vector<ConfigFile> files(configs.size());
   RunOnThreads(CountStartThreads(files.size()), files.size(), [&](size_t index) {

@@ -13,6 +13,9 @@ struct ConfigFile {
   SwitchConfig config;
 };
 
+// Returns the configuration that the local switch `id` runs, or would start with.
+SwitchConfig ReadRunningConfig(const Fabric& fabric, SwitchId id);
+
 // Formats all of `configs` in parallel.
 std::vector<ConfigFile> FormatConfigFiles(std::vector<SwitchConfig> configs);
 

@@ -1,16 +1,21 @@
 #include "management/launch/apply/live_update.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <deque>
 #include <future>
 #include <nlohmann/json.hpp>
 
 #include "base/text_file.h"
+#include "daemon/io/descriptor_passing.h"
 #include "management/client/control_client.h"
 
 namespace suvi {
 namespace {
 
 constexpr size_t kThreadCount = 16;
+// How long a stop request can wait for a switch that does not answer.
+constexpr int kCancellationIntervalMs = 100;
 
 // A request that has been sent. Destroying it earlier than Finish withdraws it.
 class PendingUpdate {
@@ -24,15 +29,21 @@ class PendingUpdate {
   ~PendingUpdate() { unlink(path_.c_str()); }
 
   void Begin(Duration timeout) {
+    deadline_ = GetMonotonicTime() + timeout;
     RunStep([&] {
       WriteTextFile(path_, file_.text);
       client_.emplace(fabric_.directory(), file_.config.label, timeout);
       client_->WriteRequest({{"command", "reconfigure"}});
     });
   }
-  void Finish(std::set<SwitchId>& updated_ids) {
+  void Finish(const std::atomic<bool>& is_canceled, std::set<SwitchId>& updated_ids) {
+    if (!client_) return;
     RunStep([&] {
-      if (client_ && client_->ReadResponse().at("is_applied")) updated_ids.insert(file_.config.id);
+      while (!WaitForInput(client_->connection(), kCancellationIntervalMs)) {
+        if (is_canceled || GetMonotonicTime() >= deadline_)
+          throw OperationError("the switch did not respond before the timeout; it may be paused");
+      }
+      if (client_->ReadResponse().at("is_applied")) updated_ids.insert(file_.config.id);
     });
   }
 
@@ -50,6 +61,7 @@ class PendingUpdate {
   const ConfigFile& file_;
   std::filesystem::path path_;
   std::optional<ControlClient> client_;
+  TimePoint deadline_;
 };
 
 }  // namespace
@@ -57,28 +69,28 @@ class PendingUpdate {
 std::set<SwitchId> UpdateRunningSwitches(Transaction& transaction,
                                          std::span<const ConfigFile* const> files) {
   const Fabric& fabric = transaction.fabric();
-  // Longer than a stall of the machine, and short enough for a stop request to wait for it.
-  const Duration timeout = std::max<Duration>(
-      std::chrono::seconds(5),
-      kDeadIntervalPeriods * fabric.topology().settings.max_probe_period.value());
+  const Duration timeout = transaction.timeout();
+  std::atomic<bool> is_canceled = false;
   // A switch answers at the end of its next batch, so many requests must wait at once.
   const auto update_switches = [&](size_t first_index) {
     std::set<SwitchId> ids;
     std::deque<PendingUpdate> updates;
     for (size_t index = first_index; index < files.size(); index += kThreadCount) {
       if (updates.size() == kMaxPendingUpdateCount / kThreadCount) {
-        updates.front().Finish(ids);
+        updates.front().Finish(is_canceled, ids);
         updates.pop_front();
       }
       updates.emplace_back(fabric, *files[index]).Begin(timeout);
     }
-    for (PendingUpdate& update : updates) update.Finish(ids);
+    for (PendingUpdate& update : updates) update.Finish(is_canceled, ids);
     return ids;
   };
   std::vector<std::future<std::set<SwitchId>>> results(std::min(files.size(), kThreadCount));
   // Under a limit on tasks, this thread does the work.
   for (size_t index = 0; index < results.size(); ++index)
     results[index] = std::async(std::launch::async | std::launch::deferred, update_switches, index);
+  // It runs before the destructors of `results`, which wait for their threads.
+  const absl::Cleanup cancel = [&] { is_canceled = true; };
   std::set<SwitchId> ids;
   for (auto& result : results) {
     // The wait renews the transaction's drains.

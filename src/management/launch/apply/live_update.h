@@ -13,7 +13,7 @@ inline constexpr size_t kMaxPendingUpdateCount = 512;
 
 // Offers each of `files` to its local switch, all in parallel. Returns the ids of the switches
 // that have taken theirs. The others are unchanged: they are dead, or need a new process for it.
-// Throws OperationError, once all have answered or timed out, if one has not.
+// Throws OperationError, if one has not answered within the transaction's timeout.
 std::set<SwitchId> UpdateRunningSwitches(Transaction& transaction,
                                          std::span<const ConfigFile* const> files);
 

@@ -107,14 +107,38 @@ uint64_t CountStoredPackets(const fs::path& directory, const std::string& name,
   return CountStoredInput(directory, name, ports, /*includes_custody=*/kept_port_count == 0);
 }
 
-void RequireNoStoredPackets(const fs::path& directory, const std::string& name,
+void RequireUnusedDeadPorts(const fs::path& directory, const std::string& name,
                             size_t kept_port_count) {
   const uint64_t packet_count = CountStoredPackets(directory, name, kept_port_count);
-  if (packet_count == 0) return;
-  throw OperationError(
-      fmt::format("refusing to remove hosts: {0} is dead and stores {1} of their packets; run "
-                  "`suvi restart {0}` first",
-                  name, packet_count));
+  if (packet_count > 0) {
+    throw OperationError(
+        fmt::format("refusing to remove hosts: {0} is dead and stores {1} of their packets; run "
+                    "`suvi restart {0}` first",
+                    name, packet_count));
+  }
+  if (!fs::exists(directory / GetCustodyFileName(name))) return;
+  const MemoryMap map = MemoryMap::OpenFile(directory / GetStateFileName(name));
+  const ProcessCommits& commits = SharedState(map.bytes()).process_commits();
+  if ((FindHeldClients(directory, name, commits) >> kept_port_count).any()) {
+    throw OperationError(
+        fmt::format("refusing to remove hosts: {} is dead, and one of them has a client", name));
+  }
+}
+
+void ResetUnusedPorts(const Fabric& fabric, SwitchId id, size_t first_port) {
+  const SharedState state = fabric.GetSharedState(id);
+  SwitchCounters& counters = state.counters();
+  for (size_t port = first_port; port < fabric.topology().switches[id].host_ports.size(); ++port) {
+    HostPortCounters& host = counters.host_ports[port];
+    // The switch still writes these three while it holds a packet of the former host.
+    if (host.GetInCustody() == 0) host.accepted = host.confirmed = host.given_up = {};
+    host.rx_frames = host.rx_bytes = host.port_refused_frames = host.port_refused_bytes = {};
+    host.tx_frames = host.tx_bytes = host.blocked_writes = host.refused = host.delivered = {};
+    counters.host_classes[port] = {};
+    // These refer to the counters.
+    counters.source_permits.input_ends[port].offset.Set(0);
+    state.process_commits().ports[port] = {};
+  }
 }
 
 void WaitForUnusedPorts(Transaction& transaction, const SwitchConfig& config,
@@ -126,7 +150,7 @@ void WaitForUnusedPorts(Transaction& transaction, const SwitchConfig& config,
         .at("obstacle");
   });
   if (!SwitchProcess(directory, config.name).IsAlive()) {
-    return RequireNoStoredPackets(directory, config.name, kept_port_count);
+    return RequireUnusedDeadPorts(directory, config.name, kept_port_count);
   }
   if (obstacle.empty()) return;
   throw OperationError(fmt::format("refusing to remove hosts: after {}, {}",
@@ -166,12 +190,18 @@ void RemoveListedTap(Transaction& transaction, const SwitchConfig& config, HostI
   }
 }
 
-void RequireOpenPorts(const Fabric& fabric, SwitchId id, size_t first_port) {
-  const TopologySwitch& tor = fabric.topology().switches[id];
+void RequireOpenPorts(Transaction& transaction, const SwitchConfig& tor, size_t first_port) {
+  const Fabric& fabric = transaction.fabric();
   for (size_t port = first_port; port < tor.host_ports.size(); ++port) {
-    if (InspectPort(fabric, fabric.labels().GetLabel(id), port).at("is_open")) continue;
+    bool is_open = false;
+    const std::string obstacle = WaitForNoObstacle(transaction, tor.name, [&] {
+      is_open = InspectPort(fabric, tor.label, port).at("is_open");
+      return "";
+    });
+    if (!obstacle.empty()) throw OperationError(obstacle);
+    if (is_open) continue;
     throw OperationError(fmt::format("{} cannot open its new host port {}; its log ends with: {}",
-                                     tor.name, port, fabric.GetProcess(id).ReadLastLogLine()));
+                                     tor.name, port, fabric.GetProcess(tor.id).ReadLastLogLine()));
   }
 }
 

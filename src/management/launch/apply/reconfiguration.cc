@@ -5,25 +5,49 @@
 #include <set>
 
 #include "core/config/values.h"
-#include "daemon/io/tap_device.h"
+#include "daemon/io/network_namespace.h"
+#include "management/launch/apply/moved_drains.h"
+#include "management/launch/apply/rack_usage.h"
 #include "management/launch/apply/switch_moves.h"
 #include "management/launch/machine.h"
 #include "management/launch/maintenance/handover.h"
-#include "management/launch/maintenance/last_path.h"
-#include "management/launch/maintenance/maintenance.h"
-#include "management/launch/ping.h"
 #include "management/topology/core_count.h"
 
 namespace suvi {
+namespace {
+
+const Fabric& GetFinishedFabric(Transaction& transaction) {
+  std::optional<Fabric> previous = transaction.fabric().FindPreviousFabric();
+  return previous ? transaction.RetainFabric(std::move(*previous)) : transaction.fabric();
+}
+
+// A file that repeats the previous one's endpoints keeps the running ones. But another machine may
+// have had another previous file, and have moved the switches.
+Topology ReadPreviousFile(const Fabric& finished, const Topology& file) {
+  Topology previous_file = finished.ReadAppliedFile();
+  if (ListMovedSwitches(finished.topology(), file).empty()) return previous_file;
+  const FloodedMoves moves = RequestMoves(finished);
+  if (ListContradictedMoves(moves, finished.topology()).size() >
+      ListContradictedMoves(moves, file).size()) {
+    previous_file.switches = finished.topology().switches;
+  }
+  return previous_file;
+}
+
+}  // namespace
 
 Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
                                  std::optional<MachineAddress> machine, bool is_forced)
     : transaction_(transaction),
       fabric_(transaction.fabric()),
-      change_(
-          PlanTopologyChange(fabric_.topology(), fabric_.ReadAppliedFile(), file, GetCoreCount())),
+      finished_(GetFinishedFabric(transaction)),
+      change_(PlanTopologyChange(finished_.topology(), ReadPreviousFile(finished_, file), file,
+                                 GetCoreCount())),
       keys_(ComputeFabricKeys(change_.target)),
-      rollout_(transaction, change_.target, file, keys_, is_forced) {
+      rollout_(transaction, finished_, change_.target, file, keys_, is_forced) {
+  // The hosts that a killed command has added may be in use.
+  if (&fabric_ != &finished_) RequireSameHosts(fabric_.topology(), change_.target);
+  RequireStagedPrefixMoves(finished_.topology(), change_.target);
   const SwitchConfig running = ReadFirstConfig(fabric_);
   const MachineAddress address = running.endpoint.address;
   if (machine && *machine != address) {
@@ -51,10 +75,13 @@ Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
       CountRequiredDescriptors(change_.target, SelectLocalSwitches(change_.target, address)),
       has_new_switch);
   if (has_new_switch) RequireFreeEndpoints();
-  RequireUnusedHosts();
-  WaitForUnusedRemoteRacks();
+  RequireUnusedRacks(is_forced);
   rollout_.RequireRemainingPaths(fabric_);
-  if (!is_forced) RequirePathsDuringMoves(transaction, fabric_, change_.target);
+  if (!is_forced) RequirePathsDuringMoves(transaction, finished_, rollout_.target());
+  const MovedDrains drains = PlanMovedDrains(fabric_, finished_, rollout_.target(), is_forced);
+  inherited_drains_ = drains.inherited_links;
+  for (const std::string& name : drains.switch_names)
+    change_.differences.push_back("- drain of " + name);
 }
 
 size_t Reconfiguration::CountNewProcesses() const {
@@ -76,94 +103,13 @@ void Reconfiguration::RequireFreeEndpoints() const {
   }
 }
 
-void Reconfiguration::RequireUnusedHosts() const {
+void Reconfiguration::RequireUnusedRacks(bool is_forced) {
   const std::vector<HostIndex> unfinished_hosts = rollout_.ListUnfinishedTapHosts();
-  const std::vector<SwitchId> moved_ids = ListMovedSwitches(fabric_.topology(), change_.target);
-  for (const HostIndex host : fabric_.ListLocalHosts()) {
-    if (std::ranges::count(unfinished_hosts, host) > 0) continue;
-    const bool is_moved =
-        std::ranges::count(moved_ids, GetHostLocation(fabric_.topology(), host).rack) > 0;
-    if ((is_moved || host >= change_.target.addresses.host_count()) &&
-        (fabric_.IsHostConnected(host) || ReadTapRecord(fabric_.directory(), host))) {
-      throw OperationError(
-          fmt::format("refusing to {} host {}: it has a client, a namespace or a TAP device",
-                      is_moved ? "move" : "remove", host));
-    }
-  }
-}
-
-void Reconfiguration::WaitForUnusedRemoteRacks() const {
-  const size_t rack_count = fabric_.topology().addresses.rack_count();
-  const AddressPlan& next = change_.target.addresses;
-  // The ToRs have the lowest ids, and no other switch routes by hosts.
-  const bool keeps_tor = fabric_.local_switches().front() < next.rack_count();
-  std::vector<RackId> racks;
-  for (size_t rack = 0; rack < rack_count; ++rack) {
-    const bool loses_hosts =
-        rack >= next.rack_count() ||
-        (keeps_tor && next.GetHostCount(rack) < fabric_.topology().addresses.GetHostCount(rack));
-    if (loses_hosts && !fabric_.IsLocal(rack)) racks.push_back(rack);
-  }
-  // A ToR moves without its hosts and packets, as if it were removed.
-  AddressPlan kept_hosts = next;
-  const std::vector<SwitchId> moved_ids = ListPendingMoves(fabric_, change_.target);
-  for (size_t rack = 0; rack < next.rack_count(); ++rack) {
-    const bool is_moved = std::ranges::count(moved_ids, rack) > 0;
-    kept_hosts.first_hosts[rack + 1] =
-        kept_hosts.first_hosts[rack] + (is_moved ? 0 : next.GetHostCount(rack));
-    if (is_moved && !fabric_.IsLocal(rack) && std::ranges::count(racks, rack) == 0)
-      racks.push_back(rack);
-  }
-  if (racks.empty()) return;
-  const TimePoint start_time = GetMonotonicTime();
-  // Links are briefly down after a stall or a restart, so a rack must stay unreachable this long.
-  const Duration outage_duration = GetPathCheckInterval(fabric_.topology().settings);
-  TimePoint reachable_time = start_time;
-  RackId used_rack = racks.front();
-  const auto are_racks_unused = [&] {
-    std::vector<SwitchId> ids = fabric_.local_switches();
-    std::erase_if(ids, [&](SwitchId id) {
-      return fabric_.GetProcessStatus(id).state != SwitchState::kRunning;
-    });
-    for (const SwitchId id : ids) {
-      if (id < rack_count) racks = PollUsedRacks(fabric_, id, racks, kept_hosts, start_time);
-    }
-    // Another machine may have finished the file meanwhile.
-    const std::vector<SwitchId> pending_ids = ListPendingMoves(fabric_, change_.target);
-    std::erase_if(racks, [&](RackId rack) {
-      return std::ranges::count(moved_ids, rack) > std::ranges::count(pending_ids, rack);
-    });
-    if (racks.empty()) return true;
-    if (ids.empty()) {
-      throw OperationError(
-          "cannot check that the removed hosts of other machines are unused: no local switch "
-          "answers");
-    }
-    std::vector<RackId> reachable_racks = racks;
-    EraseRemovedRacks(fabric_, ids, next.host_count(), reachable_racks);
-    if (reachable_racks.empty()) return GetMonotonicTime() >= reachable_time + outage_duration;
-    reachable_time = GetMonotonicTime();
-    used_rack = reachable_racks.front();
-    return false;
-  };
-  const Duration timeout = std::max(transaction_.timeout(), 2 * outage_duration);
-  if (transaction_.WaitUntil(are_racks_unused, timeout - transaction_.timeout())) return;
-  const TopologySwitch& tor = fabric_.topology().switches[used_rack];
-  if (std::ranges::count(moved_ids, used_rack) > 0) {
-    throw OperationError(fmt::format(
-        "refusing to move {}: after {}, it may still have hosts or packets on machine {}; "
-        "disconnect them, or stop that machine for hold_timeout ({})",
-        tor.name, FormatDuration(timeout), FormatIpv4Address(tor.endpoint.address),
-        FormatDuration(fabric_.topology().settings.hold_timeout)));
-  }
-  const bool is_rack_kept = used_rack < next.rack_count();
-  throw OperationError(fmt::format(
-      "refusing to remove {}{}: after {}, {}; apply the file on "
-      "machine {} first, or once that has been stopped for hold_timeout ({})",
-      is_rack_kept ? "hosts of " : "", tor.name, FormatDuration(timeout),
-      is_rack_kept ? "one of them may still be connected" : "it may still have hosts or packets",
-      FormatIpv4Address(tor.endpoint.address),
-      FormatDuration(fabric_.topology().settings.hold_timeout)));
+  RequireUnusedHosts(finished_, change_.target, unfinished_hosts);
+  if (&fabric_ != &finished_) RequireUnusedHosts(fabric_, change_.target, unfinished_hosts);
+  if (fabric_.topology().addresses.host_count() > finished_.topology().addresses.host_count())
+    WaitForUnusedRacks(transaction_, fabric_, change_.target, is_forced);
+  unused_racks_ = WaitForUnusedRacks(transaction_, finished_, rollout_.target(), is_forced);
 }
 
 FileDescriptor Reconfiguration::ReserveSpace(size_t rollback_size) const {
@@ -187,12 +133,14 @@ void Reconfiguration::Apply(const Rollout::ProgressHandler& on_progress) {
   const SwitchConfig running = ReadFirstConfig(fabric_);
   Rollout rollback(&rollout_, {running.key, running.second_key});
   FileDescriptor reserve = ReserveSpace(rollback.EstimateTemporarySize());
+  for (const DrainTarget& link : inherited_drains_) DrainTraffic(transaction_, link);
   std::string cause;
   try {
-    return rollout_.Run(on_progress);
+    return rollout_.Run(on_progress, [&] { RequireNoReturnedHosts(finished_, unused_racks_); });
   } catch (const std::exception& error) {
     transaction_.RequireFabricUp();
-    if (rollback.IsTargetStored() && keys_ == FabricKeys{running.key, running.second_key}) throw;
+    if (&transaction_.fabric() == &fabric_ && keys_ == FabricKeys{running.key, running.second_key})
+      throw;
     cause = error.what();
   }
   reserve = {};

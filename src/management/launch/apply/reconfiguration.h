@@ -2,6 +2,7 @@
 #pragma once
 
 #include "management/launch/apply/rollout.h"
+#include "management/launch/maintenance/maintenance.h"
 #include "management/topology/topology_change.h"
 
 namespace suvi {
@@ -25,22 +26,23 @@ class Reconfiguration {
 
  private:
   void RequireFreeEndpoints() const;
-  void RequireUnusedHosts() const;
-  // Waits until each removed rack of another machine is unused or unreachable: once this machine
-  // has forgotten it, its packets have no path. Only a running ToR can ask whether a rack is
-  // unused. If a ToR stays here, the same holds for the removed hosts of a rack that stays.
-  void WaitForUnusedRemoteRacks() const;
+  void RequireUnusedRacks(bool is_forced);
   // Returns a file that occupies `rollback_size` bytes until it is closed. Throws OperationError
   // unless the rollout has space beside it.
   [[nodiscard]] FileDescriptor ReserveSpace(size_t rollback_size) const;
 
   Transaction& transaction_;
-  // With the previous topology.
+  // With the stored topology, and with the last one that a rollout has finished. They differ after
+  // a killed command, and all plans and checks start from the second.
   const Fabric& fabric_;
+  const Fabric& finished_;
   TopologyChange change_;
   FabricKeys keys_;
   Rollout rollout_;
   size_t outdated_switch_count_ = 0;
+  // The moved ToRs that have answered that they are unused.
+  std::vector<RackId> unused_racks_;
+  std::vector<DrainTarget> inherited_drains_;
 };
 
 }  // namespace suvi

@@ -1,6 +1,5 @@
 #include "management/launch/apply/rollout.h"
 
-#include <csignal>
 #include <list>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -10,12 +9,12 @@
 #include "core/config/values.h"
 #include "core/custody/custody_layout.h"
 #include "daemon/control/switch_config_json.h"
-#include "daemon/holder/holder_requests.h"
 #include "management/client/control_client.h"
 #include "management/launch/apply/handover_waves.h"
 #include "management/launch/apply/live_update.h"
 #include "management/launch/apply/port_changes.h"
 #include "management/launch/apply/prefix_moves.h"
+#include "management/launch/apply/stopped_switches.h"
 #include "management/launch/apply/switch_moves.h"
 #include "management/launch/cpu_assignment.h"
 #include "management/launch/generation.h"
@@ -67,20 +66,26 @@ void ReportLossesOfRemovedRacks(const Fabric& previous, const Topology& target) 
   }
 }
 
-// Spawns the switches that have never run. The caller holds the DirectoryLock.
-std::vector<SwitchId> SpawnNewSwitches(Transaction& transaction) {
+// Spawns the switches that have never run, or that a rollout has stopped. Returns the start count
+// that each had. The caller holds the DirectoryLock.
+std::map<SwitchId, uint64_t> SpawnNewSwitches(Transaction& transaction) {
   const Fabric& fabric = transaction.fabric();
-  std::vector<SwitchId> ids;
+  std::map<SwitchId, uint64_t> start_counts;
   for (const SwitchId id : fabric.local_switches()) {
-    if (fabric.GetSharedState(id).counters().start_count.Get() != 0) continue;
-    ids.push_back(id);
+    SwitchCounters& counters = fabric.GetSharedState(id).counters();
+    if (counters.start_count.Get() != 0 && fabric.GetProcess(id).WasSpawned()) continue;
     const auto lock = transaction.LockStart(fabric.topology().switches[id].name);
-    if (fabric.GetProcess(id).IsAlive()) continue;
+    if (fabric.GetProcess(id).IsAlive()) {
+      start_counts[id] = 0;
+      continue;
+    }
+    start_counts[id] = counters.start_count.Get();
+    ClearGauges(counters);
     Launcher(fabric.directory())
         .SpawnSwitch(fabric.topology().switches[id].name, fabric.MakeSpawnOptions(id),
                      SwitchProgram::kInstalled);
   }
-  return ids;
+  return start_counts;
 }
 
 }  // namespace
@@ -109,15 +114,17 @@ struct Rollout::Handover {
   TimePoint link_time;
 };
 
-Rollout::Rollout(Transaction& transaction, Topology target, const Topology& file,
-                 const FabricKeys& keys, bool is_forced)
+Rollout::Rollout(Transaction& transaction, const Fabric& finished, Topology target,
+                 const Topology& file, const FabricKeys& keys, bool is_forced)
     : transaction_(transaction),
+      finished_(finished),
       target_(std::move(target)),
       keys_(keys),
       is_forced_(is_forced),
-      undone_(nullptr),
-      revision_(ChooseRevision(fabric(), target_)) {
-  RecordMoves(fabric().topology(), revision_.generation, target_);
+      undone_(nullptr) {
+  const FloodedMoves moves = RequestMoves(fabric());
+  revision_ = ChooseRevision(fabric(), moves, target_);
+  RecordMoves(finished_, moves, revision_.generation, target_);
   const std::array<std::function<void()>, 4> tasks = {
       [&] { FormatFiles(); }, [&] { texts_.topology = FormatTopologyJson(target_); },
       [&] { texts_.file = FormatTopologyJson(file); },
@@ -128,15 +135,17 @@ Rollout::Rollout(Transaction& transaction, Topology target, const Topology& file
 
 Rollout::Rollout(const Rollout* undone, const FabricKeys& keys)
     : transaction_(undone->transaction_),
-      target_(fabric().topology()),
-      texts_(fabric().texts()),
+      finished_(undone->finished_),
+      target_(finished_.topology()),
+      texts_(finished_.texts()),
       keys_(keys),
       is_forced_(true),
       undone_(undone),
       revision_(ReadRevision(fabric())),
       running_files_(undone->running_files_) {
-  for (const SwitchId id : fabric().local_switches()) {
-    previous_neighbors_[id] = ListUpNeighbors(fabric(), id);
+  revision_.is_changing = 0;
+  for (const SwitchId id : finished_.local_switches()) {
+    previous_neighbors_[id] = ListUpNeighbors(finished_, id);
   }
 }
 
@@ -149,7 +158,9 @@ void Rollout::FormatFiles() {
   files_ = FormatConfigFiles(std::move(configs));
 }
 
-bool Rollout::IsTargetStored() const { return texts_.topology == fabric().texts().topology; }
+bool Rollout::IsTargetStored() const {
+  return texts_.topology == fabric().texts().topology && texts_.file == fabric().texts().file;
+}
 
 bool Rollout::NeedsNewProcess(const ConfigFile& file) const {
   return IsOutdated(file) &&
@@ -234,20 +245,25 @@ size_t Rollout::EstimateGrowth() const {
   return growth;
 }
 
-void Rollout::Run(const ProgressHandler& on_progress) {
+void Rollout::Run(const ProgressHandler& on_progress,
+                  const std::function<void()>& require_unused_racks) {
   if (undone_ != nullptr) FormatFiles();
-  // The last topology that a rollout has finished.
-  std::optional<Fabric> found = fabric().FindPreviousFabric();
-  const bool is_unfinished = found.has_value();
-  const Fabric& finished = is_unfinished ? transaction_.RetainFabric(std::move(*found)) : fabric();
+  const bool is_unfinished = fabric().HasPreviousTopology();
   for (const HostIndex host : ListUnfinishedTapHosts()) {
     if (const auto config = ReadTorConfig(fabric(), host))
       RemoveListedTap(transaction_, *config, host);
   }
   WaitForRemovedHosts();
-  const bool has_pending_moves = undone_ == nullptr && !ListPendingMoves(fabric(), target_).empty();
+  const PrefixStages stages(ListRunningPlans(), target_.addresses);
+  const bool removes_owner =
+      RemovesPrefixOwner(finished_.topology().addresses, target_.addresses) ||
+      RemovesPrefixOwner(fabric().topology().addresses, target_.addresses);
+  MovePrefixes(stages, on_progress);
+  if (removes_owner) WaitForPacketsOfRemovedOwners(transaction_, target_.addresses);
+  const bool has_pending_moves =
+      undone_ == nullptr && !ListPendingMoves(finished_, target_).empty();
   if (undone_ == nullptr) {
-    if (is_unfinished) DrainUnfinishedLinks(finished);
+    if (is_unfinished) DrainUnfinishedLinks(finished_);
     DrainMovedSwitches();
   } else {
     RequireRemainingPaths(fabric());
@@ -261,37 +277,123 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     RemoveUnlistedSwitches(on_progress);
     ReportLossesOfRemovedRacks(previous, target_);
   }
+  ResetAddedPorts();
+  StartNewSwitches(on_progress);
+  if (const std::vector<ConfigFile> files = FormatInterimFiles(stages); !files.empty())
+    RunStage(files, on_progress);
+  RunStage(files_, on_progress);
+  // Only now, since a namespace sends by the former port until it has lost that rule.
+  EndPrefixMoves(fabric());
+  if (undone_ != nullptr) WaitForRestoredLinks();
+  if (!replaced_names_.empty()) require_unused_racks();
+  for (const SwitchId id : fabric().local_switches())
+    fabric().GetSharedState(id).ForgetRemovedLinks();
+  PublishRevision(fabric(), revision_);
+  fabric().ForgetPreviousTopology(finished_);
+  DeleteStoppedSwitches(fabric().directory());
+  // The revision makes the switches flood the moves. No stop request may roll that back.
+  if (has_pending_moves) std::this_thread::sleep_for(GetSettleTime(fabric(), {}));
+}
+
+std::vector<AddressPlan> Rollout::ListRunningPlans() {
+  std::vector<AddressPlan> plans = {fabric().topology().addresses};
+  for (const SwitchId id : fabric().local_switches()) {
+    const SwitchConfig& config =
+        running_files_->ReadFile(fabric().topology().switches[id].name).config;
+    if (config.is_tor() && (config.addresses.first_hosts != plans.back().first_hosts ||
+                            config.addresses.has_ipv6() != plans.back().has_ipv6())) {
+      plans.push_back(config.addresses);
+    }
+  }
+  return plans;
+}
+
+void Rollout::MovePrefixes(const PrefixStages& stages, const ProgressHandler& on_progress) {
+  std::vector<SwitchConfig> configs;
+  std::vector<SwitchConfig> moving_configs;
+  for (const SwitchId id : fabric().local_switches()) {
+    SwitchConfig config = running_files_->ReadFile(fabric().topology().switches[id].name).config;
+    if (config.is_tor() && stages.HasEarlyMove(config.addresses)) {
+      stages.ApplyFirstStage(moving_configs.emplace_back(config).addresses);
+    }
+    config.id = id;
+    configs.push_back(std::move(config));
+  }
+  const std::vector<ConfigFile> files = FormatConfigFiles(std::move(moving_configs));
+  if (std::ranges::all_of(files, [&](const ConfigFile& file) {
+        return std::ranges::any_of(files_, [&](const ConfigFile& next) {
+          return next.config.id == file.config.id && next.text == file.text;
+        });
+      })) {
+    return;
+  }
+  Topology topology = fabric().topology();
+  stages.ApplyFirstStage(topology.addresses);
+  const DirectoryLock lock = transaction_.LockDirectory();
+  transaction_.SetFabric(fabric().StoreTopology(
+      topology, {FormatTopologyJson(topology), fabric().texts().file}, configs));
+  PublishChange(fabric());
+  lock.Release();
+  RunStage(files, on_progress);
+}
+
+std::vector<ConfigFile> Rollout::FormatInterimFiles(const PrefixStages& stages) {
+  std::map<size_t, std::vector<HostPrefix>> interim_prefixes;
+  for (size_t index = 0; index < files_.size() && files_[index].config.is_tor(); ++index) {
+    const SwitchConfig& running = running_files_->ReadFile(files_[index].config.name).config;
+    std::vector<HostPrefix> prefixes = stages.ListInterimPrefixes(running.addresses);
+    if (prefixes != target_.addresses.prefixes) interim_prefixes[index] = std::move(prefixes);
+  }
+  if (interim_prefixes.empty()) return {};
+  std::vector<SwitchConfig> configs;
+  configs.reserve(files_.size());
+  for (const ConfigFile& file : files_) configs.push_back(file.config);
+  for (const auto& [index, prefixes] : interim_prefixes)
+    configs[index].addresses.prefixes = prefixes;
+  return FormatConfigFiles(std::move(configs));
+}
+
+void Rollout::ResetAddedPorts() {
+  for (const auto& [text, config] : files_) {
+    if (!config.is_tor() || !finished_.FindLocalSwitch(config.label) ||
+        !fabric().IsAlive(config.id)) {
+      continue;
+    }
+    ResetUnusedPorts(fabric(), config.id,
+                     std::max(finished_.topology().switches[config.id].host_ports.size(),
+                              running_files_->ReadFile(config.name).config.host_ports.size()));
+  }
+}
+
+void Rollout::StartNewSwitches(const ProgressHandler& on_progress) {
   const DirectoryLock lock = transaction_.LockDirectory();
   for (const TapPort& tap : target_.taps) {
     if (const auto config = ReadTorConfig(fabric(), tap.host)) AddListedTap(fabric(), *config, tap);
   }
-  const std::vector<SwitchId> new_switches = SpawnNewSwitches(transaction_);
-  const bool are_namespaces_complete = ReconcileHostNamespaces(fabric());
+  const std::map<SwitchId, uint64_t> start_counts = SpawnNewSwitches(transaction_);
   lock.Release();
-
-  for (const SwitchId id : new_switches) {
-    const std::string& name = target_.switches[id].name;
+  for (const auto& entry : start_counts) {
+    const std::string& name = target_.switches[entry.first].name;
     const bool has_started = transaction_.WaitUntil([&] {
-      fabric().RequireAlive(id);
-      return fabric().GetSharedState(id).counters().start_count.Get() != 0;
+      fabric().RequireAlive(entry.first);
+      return fabric().GetSharedState(entry.first).counters().start_count.Get() != entry.second;
     });
     if (!has_started) throw OperationError(name + " did not start");
     on_progress(name, "started");
   }
-  ReconfigureSwitches(on_progress);
-  EndPrefixMoves(fabric());
-  if (!are_namespaces_complete) {
-    WaitForAcceptedPackets(transaction_);
-    const DirectoryLock namespace_lock = transaction_.LockDirectory();
-    ReconcileHostNamespaces(fabric());
-  }
-  if (undone_ != nullptr) WaitForRestoredLinks();
-  for (const SwitchId id : fabric().local_switches())
-    fabric().GetSharedState(id).ForgetRemovedLinks();
-  PublishRevision(fabric(), revision_);
-  fabric().ForgetPreviousTopology(finished);
-  // The revision makes the switches flood the moves. No stop request may roll that back.
-  if (has_pending_moves) std::this_thread::sleep_for(GetSettleTime(fabric(), {}));
+}
+
+void Rollout::RunStage(const std::vector<ConfigFile>& files, const ProgressHandler& on_progress) {
+  const bool are_namespaces_complete = ReconcileNamespaces();
+  ReconfigureSwitches(files, on_progress);
+  if (are_namespaces_complete) return;
+  WaitForPacketsOfTapOwners(transaction_);
+  ReconcileNamespaces();
+}
+
+bool Rollout::ReconcileNamespaces() {
+  const DirectoryLock lock = transaction_.LockDirectory();
+  return ReconcileHostNamespaces(fabric());
 }
 
 void Rollout::PublishChange(const Fabric& changed) const {
@@ -325,7 +427,7 @@ void Rollout::WaitForRemovedHosts() {
   const fs::path& directory = fabric().directory();
   for (const std::string& name : SwitchProcess::ListNames(directory)) {
     const SwitchProcess process(directory, name);
-    if (!process.IsAlive() && CountStoredPackets(directory, name, 0) == 0) continue;
+    if (!process.IsAlive() && !fs::exists(directory / GetCustodyFileName(name))) continue;
     const SwitchConfig& config = running_files_->ReadFile(name).config;
     const SwitchConfig* next = FindNextConfig(config);
     const size_t kept_port_count = next != nullptr ? next->host_ports.size() : 0;
@@ -344,26 +446,24 @@ void Rollout::RemoveUnlistedSwitches(const ProgressHandler& on_progress) const {
   std::erase_if(names, [&](const std::string& name) { return listed_names.contains(name); });
   for (const std::string& name : std::vector(names)) {
     const bool is_alive = SwitchProcess(directory, name).IsAlive();
-    if (!is_alive && CountStoredPackets(directory, name, 0) == 0) continue;
+    if (!is_alive && !fs::exists(directory / GetCustodyFileName(name))) continue;
     const SwitchConfig& config = running_files_->ReadFile(name).config;
     if (FindNextConfig(config) != nullptr) {
       std::erase(names, name);
     } else if (!is_alive) {
-      RequireNoStoredPackets(directory, name, 0);
+      RequireUnusedDeadPorts(directory, name, 0);
     } else if (config.is_tor()) {
       // It refuses if a host has connected since the check, and then still needs the others.
-      ControlClient(directory, config.label).SendRequest({{"command", "stop"}});
+      ControlClient(directory, config.label, transaction_.timeout())
+          .SendRequest({{"command", "stop"}});
     }
   }
   for (const std::string& name : names) {
     const auto lock = transaction_.LockStart(name);
-    const SwitchProcess process(directory, name);
-    WaitForExit(process.SendSignal(SIGKILL));
-    ReleaseHeldPorts(directory, name);
-    process.RemoveFiles();
-    RemoveCustodyFile(directory, name);
-    fs::remove(directory / GetConfigFileName(name));
-    fs::remove(directory / GetStateFileName(name));
+    const auto has_name = [&](SwitchId id) {
+      return finished_.topology().switches[id].name == name;
+    };
+    StopRemovedSwitch(directory, name, std::ranges::any_of(finished_.local_switches(), has_name));
     lock->Release();
     on_progress(name, "stopped");
   }
@@ -401,18 +501,19 @@ void Rollout::WaitForRemovedLinks(const Fabric& previous, const std::vector<uint
 }
 
 void Rollout::DrainMovedSwitches() {
-  const std::vector<uint32_t> links = ListLinksOfRunningMoves(fabric(), target_);
-  if (!links.empty()) transaction_.SleepFor(LeaseLinkDrains(transaction_, fabric(), links));
+  const std::vector<uint32_t> links = ListLinksOfRunningMoves(finished_, target_);
+  if (!links.empty()) transaction_.SleepFor(LeaseLinkDrains(transaction_, finished_, links));
 }
 
-void Rollout::ReconfigureSwitches(const ProgressHandler& on_progress) {
+void Rollout::ReconfigureSwitches(const std::vector<ConfigFile>& files,
+                                  const ProgressHandler& on_progress) {
   std::vector<const ConfigFile*> owner_files;
   std::vector<const ConfigFile*> other_files;
-  for (const ConfigFile& file : files_) {
+  for (const ConfigFile& file : files) {
     const bool has_previous_owner =
         file.config.is_tor() &&
         BeginPrefixMove(fabric(), running_files_->ReadFile(file.config.name).config,
-                        target_.addresses);
+                        file.config.addresses);
     (has_previous_owner ? owner_files : other_files).push_back(&file);
   }
   // A ToR with the new prefixes permits the replies to the packets that it delivers from then on.
@@ -423,8 +524,8 @@ void Rollout::ReconfigureSwitches(const ProgressHandler& on_progress) {
   std::ranges::copy(UpdateSwitchesInPlace(other_files, on_progress),
                     std::back_inserter(handover_ids));
   std::ranges::sort(handover_ids);
-  for (const auto& wave : PlanHandoverWaves(target_, handover_ids)) {
-    ReconfigureWave(wave, on_progress);
+  for (const auto& wave : PlanHandoverWaves(fabric().topology(), handover_ids)) {
+    ReconfigureWave(files, wave, on_progress);
     RequireRunningProcesses(transaction_, replacement_times_);
   }
   transaction_.ClearDrainChecks();
@@ -437,7 +538,8 @@ std::vector<SwitchId> Rollout::UpdateSwitchesInPlace(std::vector<const ConfigFil
                                                      const ProgressHandler& on_progress) {
   std::erase_if(files, [&](const ConfigFile* file) { return !IsOutdated(*file); });
   const std::set<SwitchId> updated_ids = UpdateRunningSwitches(transaction_, files);
-  for (const SwitchId id : updated_ids) on_progress(target_.switches[id].name, "updated");
+  for (const SwitchId id : updated_ids)
+    on_progress(fabric().topology().switches[id].name, "updated");
   std::vector<SwitchId> ids;
   for (const ConfigFile* file : files) {
     if (!updated_ids.contains(file->config.id)) ids.push_back(file->config.id);
@@ -445,7 +547,8 @@ std::vector<SwitchId> Rollout::UpdateSwitchesInPlace(std::vector<const ConfigFil
   return ids;
 }
 
-void Rollout::ReconfigureWave(std::span<const SwitchId> ids, const ProgressHandler& on_progress) {
+void Rollout::ReconfigureWave(const std::vector<ConfigFile>& files, std::span<const SwitchId> ids,
+                              const ProgressHandler& on_progress) {
   std::list<Handover> handovers;
   std::string first_error;
   // Returns false, and has undone the handover, if `step` fails.
@@ -462,7 +565,7 @@ void Rollout::ReconfigureWave(std::span<const SwitchId> ids, const ProgressHandl
   for (const SwitchId id : ids) {
     if (!first_error.empty()) break;
     const auto file =
-        std::ranges::find(files_, id, [](const auto& entry) { return entry.config.id; });
+        std::ranges::find(files, id, [](const auto& entry) { return entry.config.id; });
     Handover& handover = handovers.emplace_back(transaction_, file->config);
     bool has_process = false;
     if (!try_step(handover,
@@ -470,7 +573,8 @@ void Rollout::ReconfigureWave(std::span<const SwitchId> ids, const ProgressHandl
                     has_process = PrepareHandover(handover);
                     if (!has_process) return on_progress(handover.config.name, "reconfigured");
                     handover.replacement.StartProcess(SwitchProgram::kPrevious, &handover.config);
-                    RequireOpenPorts(fabric(), id, handover.previous_config.host_ports.size());
+                    RequireOpenPorts(transaction_, handover.config,
+                                     handover.previous_config.host_ports.size());
                   }) ||
         !has_process) {
       handovers.pop_back();
@@ -498,7 +602,7 @@ bool Rollout::PrepareHandover(Handover& handover) {
   const SwitchConfig& config = handover.config;
   const SwitchProcess process = fabric().GetProcess(config.id);
   if (!process.IsAlive()) {
-    RequireNoStoredPackets(fabric().directory(), config.name, config.host_ports.size());
+    RequireUnusedDeadPorts(fabric().directory(), config.name, config.host_ports.size());
     const bool has_died_in_rollout =
         undone_ != nullptr && undone_->replaced_names_.contains(config.name);
     if (!has_died_in_rollout || process.IsKeptDead()) {
@@ -536,7 +640,7 @@ void Rollout::WaitForRestoredLinks() {
   for (const SwitchId id : fabric().local_switches()) {
     const std::string& name = target_.switches[id].name;
     if (!undone_->replaced_names_.contains(name)) continue;
-    std::vector<SwitchId> neighbors = previous_neighbors_.at(id);
+    std::vector<SwitchId> neighbors = previous_neighbors_[id];
     const auto are_links_up = [&] {
       neighbors = ListLostNeighbors(fabric(), id, neighbors);
       if (!neighbors.empty() && !ListUpNeighbors(fabric(), id).empty()) {

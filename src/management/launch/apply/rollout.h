@@ -9,6 +9,7 @@
 #include <set>
 
 #include "management/launch/apply/config_files.h"
+#include "management/launch/apply/prefix_stages.h"
 #include "management/launch/maintenance/process_replacement.h"
 #include "management/topology/fabric_key.h"
 
@@ -20,18 +21,20 @@ class Rollout {
   using ProgressHandler =
       std::function<void(const std::string& switch_name, std::string_view action)>;
 
+  // `finished` has the last topology that a rollout has finished, and must outlive the object.
   // `file` is what `target` was derived from. With `is_forced`, it removes links without a record
   // of their drain. Changes nothing.
-  Rollout(Transaction& transaction, Topology target, const Topology& file, const FabricKeys& keys,
-          bool is_forced);
-  // A rollback: the rollout to the fabric as it is now, before `undone` runs.
+  Rollout(Transaction& transaction, const Fabric& finished, Topology target, const Topology& file,
+          const FabricKeys& keys, bool is_forced);
+  // A rollback: the rollout to that finished topology. Create it before `undone` runs.
   Rollout(const Rollout* undone, const FabricKeys& keys);
 
+  // With the generations of its moves.
+  [[nodiscard]] const Topology& target() const { return target_; }
   // Of the target's local switches. A rollback has them only once it runs.
   [[nodiscard]] const std::vector<ConfigFile>& files() const { return files_; }
   // What the machine has after Run.
   [[nodiscard]] TopologyRevision revision() const { return revision_; }
-  [[nodiscard]] bool IsTargetStored() const;
   // Whether the stored topology has the switch, and it runs another configuration than `file`.
   [[nodiscard]] bool IsOutdated(const ConfigFile& file) const;
   // If not, the switch itself may still ask for one.
@@ -46,15 +49,19 @@ class Rollout {
   [[nodiscard]] size_t EstimateTemporarySize() const;
   [[nodiscard]] size_t EstimateGrowth() const;
 
-  // Waits for the packets of the hosts that the target lacks, stores it as the fabric's topology,
-  // drains the links that it lacks, stops and starts switches, and updates each outdated one, or
-  // hands it over to a new process.
-  void Run(const ProgressHandler& on_progress);
+  // Waits for the packets of the hosts that the target lacks, moves the prefixes, stores the target
+  // as the fabric's topology, drains the links that it lacks, stops and starts switches, and
+  // updates each outdated one, or hands it over to a new process. `require_unused_racks` is the
+  // last step before the moves take effect, if there were handovers.
+  void Run(
+      const ProgressHandler& on_progress,
+      const std::function<void()>& require_unused_racks = [] {});
 
  private:
   struct Handover;
 
   void FormatFiles();
+  [[nodiscard]] bool IsTargetStored() const;
   void RequirePathsWithoutLinks(const Fabric& previous, const std::vector<uint32_t>& links,
                                 bool is_leased = false) const;
   // Tells the other machines that the switches of `changed` may run either topology.
@@ -75,13 +82,25 @@ class Rollout {
                            Duration settle_time);
   // Waits until the traffic has left the local links of the running switches that the target moves.
   void DrainMovedSwitches();
+  [[nodiscard]] std::vector<AddressPlan> ListRunningPlans();
+  // The first of `stages`, unless the prefixes are all that changes for the ToRs.
+  void MovePrefixes(const PrefixStages& stages, const ProgressHandler& on_progress);
+  // Returns files_ with the interim prefixes; nothing if those are the target's.
+  [[nodiscard]] std::vector<ConfigFile> FormatInterimFiles(const PrefixStages& stages);
+  void ResetAddedPorts();
+  void StartNewSwitches(const ProgressHandler& on_progress);
+  // Brings the switches of `files`, which the stored topology has, and the namespaces to those.
+  void RunStage(const std::vector<ConfigFile>& files, const ProgressHandler& on_progress);
+  bool ReconcileNamespaces();
   // Updates or hands over each outdated switch, and waits for the replies from moved prefixes.
-  void ReconfigureSwitches(const ProgressHandler& on_progress);
+  void ReconfigureSwitches(const std::vector<ConfigFile>& files,
+                           const ProgressHandler& on_progress);
   // Returns the switches of `files` that still are outdated.
   std::vector<SwitchId> UpdateSwitchesInPlace(std::vector<const ConfigFile*> files,
                                               const ProgressHandler& on_progress);
   // See PlanHandoverWaves. It throws the first error once no new process is left unwatched.
-  void ReconfigureWave(std::span<const SwitchId> ids, const ProgressHandler& on_progress);
+  void ReconfigureWave(const std::vector<ConfigFile>& files, std::span<const SwitchId> ids,
+                       const ProgressHandler& on_progress);
   // Returns false if the switch stays dead, with its new configuration.
   bool PrepareHandover(Handover& handover);
   // After `error`. Returns the message for it.
@@ -89,6 +108,7 @@ class Rollout {
   void WaitForRestoredLinks();
 
   Transaction& transaction_;
+  const Fabric& finished_;
   Topology target_;
   TopologyTexts texts_;
   FabricKeys keys_;

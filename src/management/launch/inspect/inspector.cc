@@ -16,7 +16,10 @@ Bytes RequireAnswer(const std::optional<std::vector<uint8_t>>& answer) {
 }  // namespace
 
 Inspector::Inspector(const std::filesystem::path& run_directory, bool covers_all_machines)
-    : fabric_(Fabric::Open(run_directory)), covers_all_machines_(covers_all_machines) {}
+    : Inspector(Fabric::Open(run_directory), covers_all_machines) {}
+
+Inspector::Inspector(Fabric fabric, bool covers_all_machines)
+    : fabric_(std::move(fabric)), covers_all_machines_(covers_all_machines) {}
 
 Inspector::~Inspector() = default;
 

@@ -17,6 +17,7 @@ class Inspector {
   using Request = std::pair<SwitchId, nlohmann::json>;
 
   Inspector(const std::filesystem::path& run_directory, bool covers_all_machines);
+  Inspector(Fabric fabric, bool covers_all_machines);
   Inspector(const Inspector&) = delete;
   Inspector& operator=(const Inspector&) = delete;
   ~Inspector();

@@ -142,17 +142,42 @@ std::set<SwitchId> FindJoinedSwitches(const Topology& topology, const FabricView
   return reached;
 }
 
+// FindJoinedSwitches for many switches. The way to a ToR leaves out the switches whose files lack
+// its rack, so racks that are in the same files share a search.
+class RackSearches {
+ public:
+  RackSearches(const Topology& topology, const FabricView& view, LinkEndPredicate is_usable,
+               std::vector<SwitchId> origins)
+      : topology_(topology), view_(view), is_usable_(is_usable), origins_(std::move(origins)) {
+    for (const SwitchConditions& conditions : view) rack_counts_.insert(conditions.rack_count);
+  }
+
+  bool IsJoined(SwitchId id) {
+    const size_t rack_count =
+        id < topology_.addresses.rack_count() ? *rack_counts_.upper_bound(id) : 0;
+    const auto [search, is_new] = searches_.try_emplace(rack_count);
+    if (is_new)
+      search->second = FindJoinedSwitches(topology_, view_, is_usable_, origins_, rack_count);
+    return search->second.contains(id);
+  }
+
+ private:
+  const Topology& topology_;
+  const FabricView& view_;
+  LinkEndPredicate is_usable_;
+  std::vector<SwitchId> origins_;
+  std::set<size_t> rack_counts_ = {SIZE_MAX};
+  // By the smallest rack count among those files.
+  std::map<size_t, std::set<SwitchId>> searches_;
+};
+
 // Returns nothing if no local switch answers. A map is stale beyond the switches that its owner
 // reaches, so each running local switch that no earlier map's owner reaches is asked too. Of an
 // entry that is stale in all maps, the latest version counts.
 std::optional<FabricView> RequestMaps(const Fabric& fabric) {
-  std::set<std::pair<uint64_t, SwitchId>, std::greater<>> candidates;
-  for (const SwitchId id : fabric.local_switches()) {
-    candidates.emplace(fabric.GetSharedState(id).counters().reachable_rack_count.Get(), id);
-  }
   std::optional<FabricView> view;
   std::set<SwitchId> current_ids;
-  for (const auto& [rack_count, id] : candidates) {
+  for (const SwitchId id : ListLocalSwitchesByReach(fabric)) {
     if (current_ids.contains(id)) continue;
     if (view && fabric.GetProcessStatus(id).state != SwitchState::kRunning) continue;
     const std::optional<FabricView> map = RequestMap(fabric, id);
@@ -172,6 +197,17 @@ std::optional<FabricView> RequestMaps(const Fabric& fabric) {
 }
 
 }  // namespace
+
+std::vector<SwitchId> ListLocalSwitchesByReach(const Fabric& fabric) {
+  std::set<std::pair<uint64_t, SwitchId>, std::greater<>> candidates;
+  for (const SwitchId id : fabric.local_switches()) {
+    candidates.emplace(fabric.GetSharedState(id).counters().reachable_rack_count.Get(), id);
+  }
+  std::vector<SwitchId> ids;
+  ids.reserve(candidates.size());
+  for (const auto& [rack_count, id] : candidates) ids.push_back(id);
+  return ids;
+}
 
 std::optional<FabricView> RequestMap(const Fabric& fabric, SwitchId id) try {
   return ParseMap(
@@ -207,7 +243,7 @@ std::set<SwitchId> FindFloodedSwitches(const Fabric& fabric, const FabricView& v
     if (fabric.GetProcessStatus(id).state != SwitchState::kRunning) continue;
     origins.push_back(id);
     for (const LinkEndSnapshot& end : fabric.ReadLinkEnds(id)) {
-      if (end.link.is_up.Get() != 0) origins.push_back(end.neighbor);
+      if (end.link.is_up.Get() != 0 && !IsLinkCut(end.control)) origins.push_back(end.neighbor);
     }
   }
   return FindJoinedSwitches(fabric.topology(), view, CarriesMap, std::move(origins));
@@ -223,44 +259,37 @@ std::set<SwitchId> FindReachedSwitches(const Fabric& fabric, const FabricView& v
 void EraseUnreachableSwitches(const Fabric& fabric, SwitchId id, std::vector<SwitchId>& neighbors) {
   const auto view = ReadFabricView(fabric);
   if (!view) return;
-  const Topology& topology = fabric.topology();
-  std::erase_if(neighbors, [&](SwitchId peer) {
-    const size_t min_rack_count = peer < topology.addresses.rack_count() ? peer + 1 : 0;
-    return !fabric.IsLocal(peer) &&
-           !FindJoinedSwitches(topology, *view, CarriesData, {id}, min_rack_count).contains(peer);
-  });
+  RackSearches searches(fabric.topology(), *view, CarriesData, {id});
+  std::erase_if(neighbors,
+                [&](SwitchId peer) { return !fabric.IsLocal(peer) && !searches.IsJoined(peer); });
 }
 
-void EraseRemovedRacks(const Fabric& fabric, const std::vector<SwitchId>& ids,
-                       size_t kept_host_count, std::vector<RackId>& racks) {
-  const auto view = ReadFabricView(fabric);
-  if (!view) return;
+void EraseForgottenRacks(const Fabric& fabric, const FabricView& view,
+                         const std::vector<SwitchId>& ids, size_t kept_host_count,
+                         std::vector<RackId>& racks) {
   const Topology& topology = fabric.topology();
   // The most hosts in a file of each machine. The entry of an unreachable switch may be outdated.
   std::map<MachineAddress, size_t> host_counts;
-  for (const SwitchId other : FindJoinedSwitches(topology, *view, CarriesMap, ids)) {
+  for (const SwitchId other : FindJoinedSwitches(topology, view, CarriesMap, ids)) {
     size_t& host_count = host_counts[topology.switches[other].endpoint.address];
-    host_count = std::max(host_count, (*view)[other].host_count);
+    host_count = std::max(host_count, view[other].host_count);
   }
-  // Racks that are in the same files share a search, under the smallest rack count among those.
-  std::set<size_t> rack_counts = {SIZE_MAX};
-  for (const SwitchConditions& conditions : *view) rack_counts.insert(conditions.rack_count);
-  std::map<std::pair<LinkEndPredicate, size_t>, std::set<SwitchId>> searches;
   std::erase_if(racks, [&](RackId rack) {
-    const auto is_joined = [&](LinkEndPredicate is_usable) {
-      const size_t rack_count = *rack_counts.upper_bound(rack);
-      const auto [search, is_new] = searches.try_emplace({is_usable, rack_count});
-      if (is_new) search->second = FindJoinedSwitches(topology, *view, is_usable, ids, rack_count);
-      return search->second.contains(rack);
-    };
     // A machine reconfigures its switches only after it has stopped the removed ToRs.
     const auto machine = host_counts.find(topology.switches[rack].endpoint.address);
     std::vector<HostIndex> removed_hosts = ListRackHosts(topology.addresses, rack);
     std::erase_if(removed_hosts, [&](HostIndex host) { return host < kept_host_count; });
-    if (!removed_hosts.empty() && machine != host_counts.end() &&
-        machine->second <= std::ranges::min(removed_hosts))
-      return true;
-    return !is_joined(CarriesData) && !is_joined(IsInTopology);
+    return !removed_hosts.empty() && machine != host_counts.end() &&
+           machine->second <= std::ranges::min(removed_hosts);
+  });
+}
+
+void EraseExpiredRacks(const Fabric& fabric, const FabricView& view,
+                       const std::vector<SwitchId>& ids, std::vector<RackId>& racks) {
+  RackSearches data_searches(fabric.topology(), view, CarriesData, ids);
+  RackSearches topology_searches(fabric.topology(), view, IsInTopology, ids);
+  std::erase_if(racks, [&](RackId rack) {
+    return !data_searches.IsJoined(rack) && !topology_searches.IsJoined(rack);
   });
 }
 

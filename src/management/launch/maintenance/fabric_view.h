@@ -47,6 +47,8 @@ struct SwitchConditions {
 // Indexed by SwitchId.
 using FabricView = std::vector<SwitchConditions>;
 
+// Those that reach the most racks come first, since their maps are the most recent.
+std::vector<SwitchId> ListLocalSwitchesByReach(const Fabric& fabric);
 // Returns the map of the local switch `id` alone; nothing if that does not answer.
 std::optional<FabricView> RequestMap(const Fabric& fabric, SwitchId id);
 // Returns nothing if the state of remote switches is unknown.
@@ -66,12 +68,15 @@ std::set<SwitchId> FindReachedSwitches(const Fabric& fabric, const FabricView& v
 // Removes none if no local switch answers.
 void EraseUnreachableSwitches(const Fabric& fabric, SwitchId id, std::vector<SwitchId>& neighbors);
 
-// Removes those of the remote `racks` whose hosts from `kept_host_count` on can exchange no more
-// packets with the local switches `ids`: their machine has removed these hosts, the switches on the
-// way have removed the rack, or it has been unreachable for hold_timeout. Removes none if no local
-// switch answers.
-void EraseRemovedRacks(const Fabric& fabric, const std::vector<SwitchId>& ids,
-                       size_t kept_host_count, std::vector<RackId>& racks);
+// Removes those of `racks` whose machine has removed their hosts from `kept_host_count` on. `ids`
+// are the running local switches.
+void EraseForgottenRacks(const Fabric& fabric, const FabricView& view,
+                         const std::vector<SwitchId>& ids, size_t kept_host_count,
+                         std::vector<RackId>& racks);
+// Removes those that have been unreachable from `ids` for hold_timeout, or that the switches on the
+// way have removed.
+void EraseExpiredRacks(const Fabric& fabric, const FabricView& view,
+                       const std::vector<SwitchId>& ids, std::vector<RackId>& racks);
 
 // Whether an injected fault lets no datagram cross the link of this end.
 bool IsLinkCut(const WireControl& control);

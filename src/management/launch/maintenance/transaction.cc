@@ -144,13 +144,7 @@ void Transaction::BeginRollback() {
 }
 
 void Transaction::ThrowIfStopRequested() {
-  const int request_count = count_stop_requests_();
-  if (request_count == 0) return;
-  const TimePoint now = GetMonotonicTime();
-  stop_deadline_ = std::min(stop_deadline_, now + timeout_);
-  if (!is_rolling_back_ || request_count > 1 || now >= stop_deadline_) {
-    throw OperationError("interrupted");
-  }
+  if (count_stop_requests_() > (is_rolling_back_ ? 1 : 0)) throw OperationError("interrupted");
 }
 
 void Transaction::LeaseDrain(const Fabric& fabric, SwitchId id,

@@ -41,7 +41,7 @@ class Transaction {
   [[nodiscard]] std::unique_ptr<StartLock> LockStart(const std::string& process_name);
   // Throws OperationError after `suvi down`, as every wait does.
   void RequireFabricUp() const { directory_handle_.RequireDirectory(); }
-  // From now on, waits throw only at a second stop request, or timeout() after the first.
+  // From now on, waits throw only at a second stop request.
   void BeginRollback();
 
   // Drains switch `id` of `fabric`, or its link to `neighbor`, until EndDrains.
@@ -88,7 +88,6 @@ class Transaction {
   // Never held.
   DirectoryLock directory_handle_;
   bool is_rolling_back_ = false;
-  TimePoint stop_deadline_ = kNever;
   FileDescriptor lock_;
   std::deque<Fabric> fabrics_;
   RetainedPrograms previous_programs_;
