@@ -2,10 +2,8 @@
 
 import concurrent.futures
 import contextlib
-import fcntl
 import random
 import socket
-import struct
 import subprocess
 import time
 from collections.abc import Callable
@@ -22,18 +20,6 @@ from tap_faults import (assert_no_loss_is_counted, kill_tor, list_used_queues, r
                         read_qdiscs)
 
 pytestmark = REQUIRES_ROOT
-
-TUNGETFEATURES, IFF_BACKPRESSURE = 0x800454cf, 0x80
-
-
-def has_backpressure() -> bool:
-    with contextlib.suppress(OSError), open("/dev/net/tun", "rb") as device:
-        features = fcntl.ioctl(device, TUNGETFEATURES, bytes(4))
-        return bool(struct.unpack("I", features)[0] & IFF_BACKPRESSURE)
-    return False
-
-
-REQUIRES_BACKPRESSURE = pytest.mark.skipif(not has_backpressure(), reason="needs Linux 7.2")
 
 
 def open_blocking_socket(namespace: str) -> socket.socket:
@@ -63,7 +49,6 @@ def test_incast_of_blocking_senders_loses_nothing(make_fabric) -> None:
     assert_no_loss_is_counted(fabric)
 
 
-@REQUIRES_BACKPRESSURE
 @pytest.mark.parametrize("fault, repair", [("pause", "resume"), ("kill", "restart")])
 def test_socket_blocks_until_its_tor_returns(make_fabric, fault: str, repair: str) -> None:
     fabric = start_graph(make_fabric())
@@ -80,7 +65,6 @@ def test_socket_blocks_until_its_tor_returns(make_fabric, fault: str, repair: st
     assert_no_loss_is_counted(fabric)
 
 
-@REQUIRES_BACKPRESSURE
 def test_reads_and_writes_are_exact_across_kills_of_saturated_tors(make_fabric) -> None:
     fabric = start_graph(make_fabric(), defaults={"link_rate": "10Gbit"})
     _, address = add_namespaces(fabric, 0, 1)
@@ -107,7 +91,6 @@ def start_fabric_with_prefixes(make_fabric: Callable[[], Fabric], **graph: objec
     return fabric
 
 
-@REQUIRES_BACKPRESSURE
 def test_slow_destination_delays_no_other_destination_or_protocol(make_fabric) -> None:
     fabric = start_fabric_with_prefixes(
         make_fabric, defaults={"link_rate": "1Mbit", "host_link_rate": "100Mbit"},
@@ -237,6 +220,49 @@ def test_port_follows_a_device_that_has_moved_to_another_namespace(
         assert ("tap0" in run_ip(container, "link show")) == is_created_by_user
         assert "suvi" not in run_ip(container, "link show")
         assert "tap0" in run_ip(namespace, "link show")
+
+
+def test_device_that_is_moved_up_keeps_its_first_packets_and_regains_its_qdiscs(
+        make_fabric) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}], defaults={"link_rate": "100Mbit"})
+    with (create_namespace() as namespace, create_namespace() as container,
+          open_blocking_socket(container) as sender):
+        run_ip(namespace, "link set dev lo up")
+        fabric.run("up", fabric.topology, prefix=("nsenter", f"--net=/run/netns/{namespace}"))
+        host, peer = fabric.query("status")["hosts"][0], fabric.connect_host(1)
+        fabric.run("fault", "pause", "tor-0")
+        run_ip(namespace, f"link set dev tap0 netns {container} up")
+        run_ip(container, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
+               f"neighbor replace {host['gateway_ip']} lladdr {host['gateway_mac']} dev tap0",
+               f"route add default via {host['gateway_ip']}")
+        if read_qdiscs(container, "tap0")[":1"]["kind"] != "pfifo_fast":
+            pytest.skip("the machine's default qdisc can drop a packet for its delay")
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            pool.submit(send_numbers, sender, peer.ip, range(2000), size=100)
+            fabric.run("fault", "resume", "tor-0")
+            for number in range(2000):
+                assert int.from_bytes(peer.receive_udp(), "big") == number
+        wait_until(lambda: "5500:20" in read_qdiscs(container, "tap0")
+                   and read_qdiscs(container, "tap0")["5500:20"]["handle"] != "0:")
+
+
+def test_port_finds_a_device_that_is_renamed_as_it_moves(make_fabric) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
+    with create_namespace() as first, create_namespace() as second:
+        run_ip(first, "link set dev lo up")
+        fabric.run("up", fabric.topology, prefix=("nsenter", f"--net=/run/netns/{first}"))
+        # The port can look for the device under a name that it has just lost.
+        for source, target in [(first, second), (second, first)] * 4:
+            fabric.run("fault", "pause", "tor-0")
+            run_ip(source, f"link set dev tap0 netns {target}")
+            with concurrent.futures.ThreadPoolExecutor(1) as pool:
+                resumption = pool.submit(fabric.run, "fault", "resume", "tor-0")
+                run_ip(target, *["link set dev tap0 name tap1", "link set dev tap1 name tap0"] * 99)
+                resumption.result()
+            run_ip(target, "link set dev tap0 up")
+            wait_until(lambda: "PERMANENT" in run_ip(target, "neighbor"))
 
 
 def test_device_that_an_earlier_fabric_has_left_behind_is_taken_over(make_fabric) -> None:

@@ -22,53 +22,62 @@ namespace {
 // A TCP flow keeps at least two large segments queued, so its own delay is a multiple of this. The
 // receiver acknowledges each segment, so shorter ones cost link time.
 constexpr Duration kLargeSegmentTime = std::chrono::milliseconds(2);
+// A device that has just been moved is idle only until its addresses and routes are set.
+constexpr Duration kFirstIdleCheckDelay = std::chrono::seconds(1);
+constexpr Duration kIdleCheckInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
 DeviceRefresher::DeviceRefresher(const AddressPlan& addresses, HostLocation host,
-                                 const TapQdiscs& qdiscs, bool is_owned, size_t frame_size)
+                                 const TapQdiscs& qdiscs, bool is_owned, size_t frame_size,
+                                 TakenFrameLog log)
     : neighbors_(addresses, host, qdiscs.device_index),
       qdiscs_(qdiscs),
       is_owned_(is_owned),
-      frame_size_(frame_size) {
-  if (is_owned && !qdiscs.has_backpressure) throttle_socket_.emplace();
-}
+      frame_size_(frame_size),
+      log_(std::move(log)) {}
 
-bool DeviceRefresher::RefreshDevice() {
-  if (is_owned_) RestoreQdiscs();
+bool DeviceRefresher::RefreshDevice(const std::function<bool()>& is_idle) {
+  if (is_owned_) RestoreQdiscs(is_idle);
   if (!std::exchange(has_set_link_rate_, true)) SetLinkRate();
   RestoreNeighbors();
   return IsForwarding();
 }
 
-std::optional<bool> DeviceRefresher::PollRefresh(bool needs_refresh) {
-  const std::optional<bool> result = task_.Poll(needs_refresh, [this] { return RefreshDevice(); });
-  if (result) throttled_queues_.reset();
-  return result;
-}
-
-void DeviceRefresher::PollThrottles(TapQueueSet queues) {
-  if (!throttle_socket_) return;
-  const TapQueueSet changed_queues = queues ^ throttled_queues_.value_or(~queues);
-  const bool needs_run = changed_queues.any() && !throttle_task_.is_running();
-  if (needs_run) throttled_queues_ = queues;
-  throttle_task_.Poll(needs_run, [this, queues, changed_queues] {
-    try {
-      for (size_t index = 0; index < qdiscs_.queue_count; ++index) {
-        if (changed_queues[index] && qdiscs_.HasTokenBucket(index)) {
-          qdiscs_.SetThrottled(*throttle_socket_, index, queues[index]);
-        }
-      }
-    } catch (const std::system_error&) {
-      // The device is gone, or the host has given it qdiscs of its own.
-    }
-    return true;
+std::optional<bool> DeviceRefresher::PollRefresh(bool needs_refresh, TimePoint now) {
+  bool can_restore = false;
+  if (!lacks_qdiscs_) {
+    idle_check_time_ = kNever;
+    has_dropped_ = false;
+  } else if (idle_check_time_ == kNever) {
+    idle_check_time_ = now + kFirstIdleCheckDelay;
+    checked_counts_.reset();
+  } else if (!task_.is_running() && (has_dropped_ || now >= idle_check_time_)) {
+    idle_check_time_ = now + kIdleCheckInterval;
+    const std::optional<SentFrameCounts> counts = log_.ReadSentCounts();
+    can_restore = has_dropped_ ||
+                  (std::exchange(checked_counts_, counts) == counts && !log_.HasPendingFrames());
+  }
+  if (!can_restore) {
+    return task_.Poll(needs_refresh, [this] { return RefreshDevice([] { return false; }); });
+  }
+  return task_.Poll(/*needs_run=*/true, [this, is_forced = has_dropped_, counts = checked_counts_] {
+    return RefreshDevice([&] { return is_forced || log_.ReadSentCounts() == counts; });
   });
 }
 
-void DeviceRefresher::RestoreQdiscs() try {
-  qdiscs_.InstallIfMissing(neighbors_.socket());
+std::vector<std::byte> DeviceRefresher::QueryLink() {
+  return neighbors_.socket().SendRequest(RTM_GETLINK, 0,
+                                         ifinfomsg{.ifi_index = qdiscs_.device_index});
+}
+
+void DeviceRefresher::RestoreQdiscs(const std::function<bool()>& is_idle) try {
+  lacks_qdiscs_ = !qdiscs_.InstallIfMissing(neighbors_.socket(), [&] {
+    return is_idle() ||
+           (reinterpret_cast<const ifinfomsg*>(QueryLink().data())->ifi_flags & IFF_UP) == 0;
+  });
 } catch (const std::system_error& error) {
+  lacks_qdiscs_ = false;
   if (error.code().value() != ENODEV)
     PrintWarning(fmt::format("cannot restore a host's qdiscs: {}", error.what()));
 }
@@ -113,8 +122,7 @@ void DeviceRefresher::RestoreNeighbors() try {
 }
 
 bool DeviceRefresher::IsForwarding() try {
-  const std::vector<std::byte> response =
-      neighbors_.socket().SendRequest(RTM_GETLINK, 0, ifinfomsg{.ifi_index = qdiscs_.device_index});
+  const std::vector<std::byte> response = QueryLink();
   const auto link = FindAttribute(std::span(response).subspan(sizeof(ifinfomsg)), IFLA_LINKINFO);
   const auto kind = FindAttribute(link, IFLA_INFO_SLAVE_KIND);
   if (kind.empty() || std::string_view(reinterpret_cast<const char*>(kind.data())) != "bridge") {

@@ -69,7 +69,7 @@ void DeviceWatch::ReadChanges(Changes& changes) {
     }
     const ssize_t attribute_size = size - ssize_t{offsetof(Notification, attributes)};
     const uint16_t type = notification.header.nlmsg_type;
-    // The ToR itself causes RTM_NEWQDISC whenever it throttles a queue.
+    // The ToR itself causes RTM_NEWQDISC whenever it renews a credit.
     if (attribute_size < 0 || notification.device.ifi_index != device_index_ ||
         type == RTM_NEWQDISC) {
       continue;

@@ -35,6 +35,8 @@ class DeviceWatch {
   void ReadChanges(Changes& changes);
   // Returns true if the address has changed since the previous call.
   bool UpdateAddress();
+  // Whether the namespace has a device with the index.
+  [[nodiscard]] bool HasDevice() const { return ReadAddress().has_value(); }
   // Whether UpdateAddress would return true.
   [[nodiscard]] bool IsOutdated() const { return ReadAddress().value_or(address_) != address_; }
   // Whether `frame` is IPv4 from an address that the device no longer has. ARP is never paused, and

@@ -1,11 +1,21 @@
 #include "daemon/io/qdisc_drop_reader.h"
 
+#include <linux/membarrier.h>
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <system_error>
 
 namespace suvi {
+namespace {
+
+// A packet passes from the steering program to its qdisc, and from there to its ring, within RCU
+// read-side sections. This call waits for a grace period, however long a processor is stalled.
+void WaitForTransmissions() { syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL, 0, 0); }
+
+}  // namespace
 
 std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, int device_index) {
   std::optional<TransmitStatistics> statistics;
@@ -35,25 +45,32 @@ std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, i
   return statistics;
 }
 
-std::optional<TransmitStatistics> QdiscDropReader::QueryStatistics() {
+std::optional<TransmitStatistics> QdiscDropReader::QueryStatistics(bool must_synchronize) {
   const std::optional<SentFrameCounts> sent_counts = ReadFrameCounter(counter_);
+  if (must_synchronize) WaitForTransmissions();
   // A frame that is in dequeued_count but not yet in device_drop_count would be counted twice.
   const std::optional<TransmitStatistics> earlier_statistics =
       sent_counts ? std::nullopt : QueryTransmitStatistics(socket_, device_index_);
   std::optional<TransmitStatistics> statistics = QueryTransmitStatistics(socket_, device_index_);
   if (!statistics) return std::nullopt;
+  if (must_synchronize) WaitForTransmissions();
+  statistics->is_synchronized = must_synchronize;
   statistics->sent_counts = sent_counts;
   statistics->dequeued_count = earlier_statistics.value_or(TransmitStatistics()).dequeued_count;
   return statistics;
 }
 
-std::optional<TransmitStatistics> QdiscDropReader::PollStatistics(bool needs_update) {
-  return query_.Poll(needs_update, [this] { return QueryStatistics(); }).value_or(std::nullopt);
+std::optional<TransmitStatistics> QdiscDropReader::PollStatistics(bool needs_update,
+                                                                  bool must_synchronize) {
+  return query_
+      .Poll(needs_update, [this, must_synchronize] { return QueryStatistics(must_synchronize); })
+      .value_or(std::nullopt);
 }
 
 TransmitStatistics QdiscDropReader::ReadStatistics() {
   query_.Discard();
-  return QueryStatistics().value_or(TransmitStatistics{.sent_counts = ReadFrameCounter(counter_)});
+  return QueryStatistics(/*must_synchronize=*/false)
+      .value_or(TransmitStatistics{.sent_counts = ReadFrameCounter(counter_)});
 }
 
 }  // namespace suvi

@@ -27,6 +27,9 @@ struct TransmitStatistics {
   // The segments that the root qdisc has passed to the device, modulo 2^32. A QdiscDropReader
   // reads it before the other fields, and only if it has no `sent_counts`.
   std::optional<uint64_t> dequeued_count;
+  // Each frame of `sent_counts` was in a ring, read, lost or in `queued_count` when the query
+  // ended.
+  bool is_synchronized = false;
 };
 
 // Returns nothing if the socket's namespace has no device with `device_index`.
@@ -42,14 +45,16 @@ class QdiscDropReader {
 
   // Returns the result of a query that has finished since the last call. With `needs_update`, a
   // later call returns one that is no older than this call.
-  std::optional<TransmitStatistics> PollStatistics(bool needs_update);
+  // A synchronized query takes tens of milliseconds.
+  std::optional<TransmitStatistics> PollStatistics(bool needs_update,
+                                                   bool must_synchronize = false);
   [[nodiscard]] bool is_updating() const { return query_.is_running(); }
   // Returns the current statistics, and discards the result of a running query. Of a device that is
   // gone, they have only `sent_counts`.
   TransmitStatistics ReadStatistics();
 
  private:
-  std::optional<TransmitStatistics> QueryStatistics();
+  std::optional<TransmitStatistics> QueryStatistics(bool must_synchronize);
 
   RouteSocket socket_;
   int device_index_;

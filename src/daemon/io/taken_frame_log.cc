@@ -51,14 +51,14 @@ void TakenFrameLog::AddRead(size_t queue_index, Bytes frame, size_t frame_count)
 
 // Two classes share a queue only if they have taken it at the same instant.
 SteeringChoice* TakenFrameLog::FindGroup(size_t queue_index, Bytes frame) const {
-  if (queue_index == kUnpausedQueue || queue_index == kIcmpQueue) return nullptr;
-  const size_t first_queue = IsTcpQueue(queue_index) ? kTcpQueue : kFirstHashedQueue;
+  if (queue_index == kUnpausedQueue) return nullptr;
   const std::optional<size_t> index = GetGroupIndex(frame);
   if (!index) return nullptr;
+  const size_t choice = queue_index ^ GetInitialQueue(IsTcpQueue(queue_index));
   SteeringChoice* found_group = nullptr;
   for (SteeringChoice& group : value_->groups[*index]) {
     const uint32_t state = LoadCount(group.state);
-    if (first_queue + (state & SteeringChoice::kChoiceMask) != queue_index ||
+    if ((state & SteeringChoice::kChoiceMask) != choice ||
         (state & ~SteeringChoice::kChoiceMask) == group.left_state) {
       continue;
     }
@@ -83,14 +83,18 @@ void TakenFrameLog::Flush() {
   frame_count_ = 0;
 }
 
-void TakenFrameLog::Settle(const SentFrameCounts& counts) {
-  if (!value_) return;
+bool TakenFrameLog::Settle(const SentFrameCounts& counts, bool is_synchronized) {
+  if (!value_) return true;
+  if (!is_synchronized &&
+      !std::ranges::equal(value_->taken_counts, counts.entered_counts, std::greater_equal())) {
+    return false;
+  }
   for (size_t index = 0; index < kTapQueueCount; ++index) {
     uint64_t& taken_count = value_->taken_counts[index];
     StoreCount(taken_count, std::max(taken_count, counts.entered_counts[index]));
   }
   const uint64_t entered_count = counts.GetEnteredCount();
-  if (entered_count == settled_count_) return;
+  if (entered_count == settled_count_) return true;
   // A state covers only frames of `counts` if no other had begun when it was read.
   const auto settle_choice = [&](SteeringChoice& choice) {
     const uint32_t state = LoadEnteredState(choice);
@@ -106,6 +110,7 @@ void TakenFrameLog::Settle(const SentFrameCounts& counts) {
       std::ranges::all_of(value_->flow_slots, settle_choice)) {
     settled_count_ = entered_count;
   }
+  return true;
 }
 
 uint64_t TakenFrameLog::CountPendingFrames(size_t queue_index) const {

@@ -19,8 +19,9 @@ class TakenFrameLog {
   void AddRead(size_t queue_index, Bytes frame, size_t frame_count);
   void AddTaken(size_t queue_index, Bytes frame, size_t frame_count = 1);
   void Flush();
-  // Call it if all frames of `counts` have been taken or lost.
-  void Settle(const SentFrameCounts& counts);
+  // Call it if the device and the port were found empty after `counts` was read. Returns false and
+  // does nothing if frames are missing, unless `is_synchronized` as in TransmitStatistics.
+  bool Settle(const SentFrameCounts& counts, bool is_synchronized);
   // As ReadFrameCounter, without a system call.
   [[nodiscard]] std::optional<SentFrameCounts> ReadSentCounts() const {
     return value_ ? std::optional(value_->sent) : std::nullopt;

@@ -131,7 +131,8 @@ void RaiseRingLength(const std::string& device_name) {
   }
 }
 
-void ConfigureNewDevice(const std::string& device_name, uint32_t mtu, const TapQdiscs& qdiscs) {
+void ConfigureNewDevice(const std::string& device_name, uint32_t mtu, const TapQdiscs& qdiscs,
+                        bool can_move) {
   // The device can be in the machine's own namespace, which must not take the ToR as its router.
   // `suvi netns add` turns IPv6 on where the fabric has it.
   std::ofstream(fmt::format("/proc/sys/net/ipv6/conf/{}/disable_ipv6", device_name)) << 1;
@@ -144,8 +145,8 @@ void ConfigureNewDevice(const std::string& device_name, uint32_t mtu, const TapQ
   // Unlike SIOCSIFTXQLEN, this also serves the owner of a user namespace.
   socket.SendRequest(RTM_SETLINK, NLM_F_ACK,
                      NetlinkRequest(ifinfomsg{.ifi_index = qdiscs.device_index})
-                         .AddAttribute(IFLA_TXQLEN, qdiscs.GetRingLength()));
-  qdiscs.InstallIfMissing(socket);
+                         .AddAttribute(IFLA_TXQLEN, qdiscs.GetRingLength(can_move)));
+  qdiscs.InstallIfMissing(socket, [] { return true; });
   CheckSystemCall(ioctl(control.get(), SIOCGIFFLAGS, &request), "SIOCGIFFLAGS");
   request.ifr_flags |= IFF_UP;
   CheckSystemCall(ioctl(control.get(), SIOCSIFFLAGS, &request), "SIOCSIFFLAGS");
@@ -346,7 +347,8 @@ TapDevice CreateTapDevice(const std::filesystem::path& run_directory, HostIndex 
       is_multi_queue && AttachHookPrograms(index, device.counter, /*is_owned=*/true);
   ConfigureNewDevice(
       name, settings.mtu,
-      {index, is_multi_queue ? kTapQueueCount : 1, HasBackpressure(queue), settings.link_rate});
+      {index, is_multi_queue ? kTapQueueCount : 1, HasBackpressure(queue), settings.link_rate},
+      /*can_move=*/record.namespace_name.empty());
   if (record.namespace_name.empty()) {
     RecordListedDevice(run_directory, host, record, index);
   } else {

@@ -18,6 +18,8 @@ constexpr Duration kMemoryReleaseDelay = std::chrono::seconds(10);
 constexpr Duration kMaxLateness = 500ms;
 constexpr int kMaxFinalCountAttempts = 8;
 constexpr Duration kDropCheckInterval = 100ms;
+// A caller without the right to enter the device's namespace never finds it.
+constexpr Duration kMaxLocateInterval = std::chrono::seconds(5);
 
 size_t GetFrameSize(const SwitchConfig& config) {
   return kEthernetHeaderSize + config.settings.host_mtu;
@@ -34,28 +36,34 @@ TapInputQueue::Limits GetQueueLimits(const SwitchConfig& config, Rate rate) {
           .target = 5000us + 2 * config.batch_interval() + 2 * rate.GetTransferTime(frame_size)};
 }
 
-// A queue's backlog keeps the link busy until the kernel has refilled its ring, or until its
-// throttle has ended.
+// A queue's backlog keeps the link busy until the kernel has refilled its ring, which can need
+// a new credit.
 TapQueueReader::Limits GetReadLimits(const SwitchConfig& config, Rate rate,
                                      const TapProperties& properties) {
   if (!properties.is_owned) return {};
   const auto frame_size = static_cast<double>(GetFrameSize(config));
   const Duration time = (properties.has_backpressure ? 2ms : 20ms) + 4 * config.batch_interval();
-  const int min_frame_count = properties.has_backpressure ? 16 : 2 * kThrottleDivisor;
+  const int min_frame_count = properties.has_backpressure ? 16 : 2 * kLeakDivisor;
   constexpr int kMaxFrameCount = kTapQueueLength / 8;
   return {.tcp_backlog = kTapQueueLength * frame_size,
           .other_backlog = static_cast<size_t>(std::clamp(
               rate.GetBytesIn(time), min_frame_count * frame_size, kMaxFrameCount * frame_size))};
 }
 
+TapQdiscs GetQdiscs(const SwitchConfig& config, HostPortIndex port, const TapDevice& device,
+                    int device_index) {
+  return {device_index, device.queues.size(), device.properties.has_backpressure,
+          config.host_ports[port].rate};
+}
+
 DeviceRefresher CreateRefresher(const SwitchConfig& config, HostPortIndex port,
-                                const TapDevice& device, int device_index) {
+                                const TapDevice& device, int device_index, TakenFrameLog log) {
   return {config.addresses,
           {config.id, port},
-          {device_index, device.queues.size(), device.properties.has_backpressure,
-           config.host_ports[port].rate},
+          GetQdiscs(config, port, device, device_index),
           device.properties.is_owned,
-          GetFrameSize(config)};
+          GetFrameSize(config),
+          std::move(log)};
 }
 
 template <typename Result>
@@ -75,7 +83,10 @@ HostIoState TapHostPort::OpenDevice(const TapRecord& record, const SwitchConfig&
   HostIoState state{.is_tap = true};
   if (device.queues.empty()) return state;
   const NamespaceScope scope(device.location.namespace_file);
-  state.is_connected = CreateRefresher(config, port, device, device.location.index).RefreshDevice();
+  // No process had the device open, so it has been dropping the host's packets anyway.
+  state.is_connected =
+      CreateRefresher(config, port, device, device.location.index, TakenFrameLog(FileDescriptor()))
+          .RefreshDevice([] { return true; });
   state.device_statistics = QdiscDropReader(device.location.index, device.counter).ReadStatistics();
   state.device_properties = device.properties;
   state.device_location = std::move(device.location);
@@ -139,12 +150,31 @@ void TapHostPort::CreateMonitor(DeviceLocation location) {
   // NOLINTNEXTLINE(modernize-make-unique): its members cannot be moved.
   monitor_.reset(
       new Monitor{DeviceWatch(location.index, device_mac_),
-                  CreateRefresher(config_, storage_.port, *device_, location.index),
+                  CreateRefresher(config_, storage_.port, *device_, location.index, taken_frames_),
                   QdiscDropReader(location.index, device_->counter),
                   NamespaceWatch({.attached_path = "/", .device_index = location.index},
                                  has_moved ? std::move(location.namespace_file) : FileDescriptor(),
                                  config_.settings.hold_timeout)});
   changes_ = {.has_changed = true};
+  // The watch gets no notification of a move that has preceded it.
+  if (!monitor_->watch.HasDevice()) return monitor_.reset();
+  locate_interval_ = {};
+  if (device_->properties.is_owned && !device_->properties.has_backpressure) {
+    monitor_->credits.emplace(GetQdiscs(config_, storage_.port, *device_, location.index));
+  }
+}
+
+void TapHostPort::BeginLocating(TimePoint now) {
+  locate_time_ = now + locate_interval_;
+  locate_interval_ = std::clamp<Duration>(2 * locate_interval_, 10ms, kMaxLocateInterval);
+  if (monitor_) device_mac_ = monitor_->watch.address();
+  // The monitor's destructor waits for its threads.
+  const auto old_monitor = std::make_shared<std::unique_ptr<Monitor>>(std::move(monitor_));
+  new_location_ = std::async(std::launch::async | std::launch::deferred,
+                             [old_monitor, &queue = device_->queues[0]] {
+                               old_monitor->reset();
+                               return LocateOpenDevice(queue);
+                             });
 }
 
 std::optional<TransmitStatistics> TapHostPort::ResolveInterruptedCalls(const HostIoState& state) {
@@ -238,15 +268,26 @@ void TapHostPort::CountKernelDrops() {
   const std::optional<SentFrameCounts> counts = taken_frames_.ReadSentCounts();
   needs_drop_check_ |= std::exchange(checked_counts_, counts) != counts;
   if (!needs_drop_check_ && !monitor_->drop_reader.is_updating()) return;
-  const auto statistics =
-      monitor_->drop_reader.PollStatistics(std::exchange(needs_drop_check_, false));
+  const auto statistics = monitor_->drop_reader.PollStatistics(
+      std::exchange(needs_drop_check_, false), needs_synchronization_);
   // They can be of another device with the same index.
   ReadDeviceChanges();
   if (!statistics || changes_.has_left) return;
+  const uint64_t drop_count = statistics->device_drop_count + statistics->qdisc_drop_count;
+  if (std::exchange(kernel_drop_count_, drop_count) < drop_count) monitor_->refresher.HandleDrop();
+  if (monitor_->credits && statistics->queued_count > 0) {
+    for (size_t index = 0; index < device_->queues.size(); ++index) {
+      if (!counts || taken_frames_.CountPendingFrames(index) > 0) {
+        monitor_->credits->RequestRenewal(index);
+      }
+    }
+  }
+  needs_synchronization_ = false;
   needs_drop_check_ = loss_account_->Update(*statistics, !HasRingInput(device_->queues));
   if (needs_drop_check_ || !statistics->sent_counts) return;
-  needs_drop_check_ = !input_->empty();
-  if (input_->empty()) taken_frames_.Settle(*statistics->sent_counts);
+  needs_synchronization_ = input_->empty() && !taken_frames_.Settle(*statistics->sent_counts,
+                                                                    statistics->is_synchronized);
+  needs_drop_check_ = !input_->empty() || needs_synchronization_;
 }
 
 void TapHostPort::UpdateSteering() {
@@ -275,7 +316,8 @@ void TapHostPort::AddToPoll(PollSet& poll_set, ClassSet readable_classes) {
   events_ = 0;
   if (!device_) return;
   poll_set.Add(device_->queues[0], is_output_blocked_ ? POLLOUT : 0, events_);
-  reader_->AddToPoll(poll_set, readable_classes != 0);
+  is_input_paused_ = readable_classes == 0;
+  reader_->AddToPoll(poll_set, !is_input_paused_);
   if (monitor_) monitor_->watch.AddToPoll(poll_set);
 }
 
@@ -291,19 +333,12 @@ void TapHostPort::ReadDeviceChanges() {
 
 void TapHostPort::HandleDeviceChanges(TimePoint now) {
   if (IsReady(new_location_)) CreateMonitor(new_location_.get());
-  if (!monitor_) return;
-  if (monitor_->watch.has_poll_event()) ReadDeviceChanges();
-  if (changes_.has_left) {
-    device_mac_ = monitor_->watch.address();
-    // The monitor's destructor waits for its threads.
-    const auto old_monitor = std::make_shared<std::unique_ptr<Monitor>>(std::move(monitor_));
-    new_location_ = std::async(std::launch::async | std::launch::deferred,
-                               [old_monitor, &queue = device_->queues[0]] {
-                                 old_monitor->reset();
-                                 return LocateOpenDevice(queue);
-                               });
+  if (!monitor_) {
+    if (device_ && !new_location_.valid() && now >= locate_time_) BeginLocating(now);
     return;
   }
+  if (monitor_->watch.has_poll_event()) ReadDeviceChanges();
+  if (changes_.has_left) return BeginLocating(now);
   const bool has_changed = std::exchange(changes_.has_changed, false);
   const MacAddress old_address = monitor_->watch.address();
   if (has_changed && monitor_->watch.UpdateAddress()) {
@@ -311,7 +346,7 @@ void TapHostPort::HandleDeviceChanges(TimePoint now) {
     output_.ReaddressKeptFrames(old_address, monitor_->watch.address());
   }
   needs_drop_check_ |= has_changed;
-  const std::optional<bool> is_forwarding = monitor_->refresher.PollRefresh(has_changed);
+  const std::optional<bool> is_forwarding = monitor_->refresher.PollRefresh(has_changed, now);
   // While another refresh runs, the result can be older than a notification.
   const bool is_verified = !monitor_->refresher.is_refreshing();
   if (is_verified) is_forwarding_ = is_forwarding.value_or(is_forwarding_);
@@ -345,16 +380,21 @@ void TapHostPort::BeginBatch(TimePoint now) {
   }
   reader_ ? reader_->BeginBatch() : input_->ReleaseHeldFragments();
   if (!monitor_) return;
-  if (device_->properties.is_owned && !device_->properties.has_backpressure) {
-    // The backlog must show the host's rate even while the switch takes no frame.
-    ReadDevice();
-    monitor_->refresher.PollThrottles(reader_->UpdateThrottledQueues());
-  }
   if (now >= next_drop_check_time_) {
     CountKernelDrops();
     UpdateSteering();
     next_drop_check_time_ = now + kDropCheckInterval;
   }
+}
+
+void TapHostPort::FinishReading() {
+  taken_frames_.Flush();
+  if (monitor_ && monitor_->credits) monitor_->credits->Poll(*reader_);
+}
+
+void TapHostPort::PeekFrames(TimePoint /*now*/, const std::function<void(Bytes)>& visit) {
+  if (is_input_paused_) ReadDevice();
+  input_->PeekNeighborFrames(connection_time_, visit);
 }
 
 void TapHostPort::ReadDevice() {
@@ -378,7 +418,8 @@ size_t TapHostPort::GetMaxUnreadSize() const {
 void TapHostPort::MarkInput() {
   marked_serial_.reset();
   for (size_t index = 0; reader_ && index < device_->queues.size(); ++index) {
-    marked_counts_[index] = reader_->GetFrameCount(index) + taken_frames_.CountPendingFrames(index);
+    marked_counts_[index] =
+        reader_->GetTotals(index).frame_count + taken_frames_.CountPendingFrames(index);
   }
 }
 
@@ -386,7 +427,7 @@ std::optional<size_t> TapHostPort::FindMarkedInputEnd() {
   if (!marked_serial_ && device_) {
     for (size_t index = 0; index < device_->queues.size(); ++index) {
       if (taken_frames_.CountPendingFrames(index) == 0) marked_counts_[index] = 0;
-      if (reader_->GetFrameCount(index) < marked_counts_[index]) return std::nullopt;
+      if (reader_->GetTotals(index).frame_count < marked_counts_[index]) return std::nullopt;
     }
     if (!device_->counter.is_open() && HasRingInput(device_->queues)) return std::nullopt;
   }

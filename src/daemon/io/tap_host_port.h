@@ -7,6 +7,7 @@
 #include "daemon/io/frame_coalescer.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/io/namespace_watch.h"
+#include "daemon/io/tap_credits.h"
 #include "daemon/io/tap_loss_account.h"
 #include "daemon/io/tap_queue_reader.h"
 
@@ -47,7 +48,8 @@ class TapHostPort final : public HostPortIo {
   std::optional<size_t> FindMarkedInputEnd() override;
   // The FlowFilter decides which classes are readable.
   std::optional<Bytes> ReadFrame(ClassSet readable_classes) override;
-  void FinishReading() override { taken_frames_.Flush(); }
+  void FinishReading() override;
+  void PeekFrames(TimePoint now, const std::function<void(Bytes)>& visit) override;
   [[nodiscard]] TimePoint input_time() const override {
     return std::max(input_->last_push_time(), earliest_input_time_);
   }
@@ -68,6 +70,8 @@ class TapHostPort final : public HostPortIo {
     // Only outside the record's namespace, which the monitor's sockets must not keep alive.
     NamespaceWatch namespace_watch;
     BackgroundTask<bool> steering_task;
+    // Only if the device needs them to pause.
+    std::optional<TapCredits> credits;
   };
 
   // What a device and its qdiscs held when they were closed.
@@ -76,7 +80,9 @@ class TapHostPort final : public HostPortIo {
     uint64_t frame_count = 0;
   };
 
+  // Does nothing if the device is not, or no longer, at `location`.
   void CreateMonitor(DeviceLocation location);
+  void BeginLocating(TimePoint now);
   // Decides the read or write in which the previous process was killed, by the device's counters.
   // Returns them, except after a handover.
   std::optional<TransmitStatistics> ResolveInterruptedCalls(const HostIoState& state);
@@ -105,8 +111,13 @@ class TapHostPort final : public HostPortIo {
   // Null while the device's location is unknown.
   std::unique_ptr<Monitor> monitor_;
   std::future<DeviceLocation> new_location_;
+  // Of the next attempt to locate the device, and the wait after it.
+  TimePoint locate_time_;
+  Duration locate_interval_{};
   DeviceWatch::Changes changes_;
   PollEvents events_ = 0;
+  // The switch took no class at the last poll.
+  bool is_input_paused_ = false;
   uint64_t connection_id_ = 1;
   // Frames that were read before it may have an earlier device's MAC address.
   TimePoint connection_time_;
@@ -145,6 +156,10 @@ class TapHostPort final : public HostPortIo {
   std::optional<TapLossAccount> loss_account_;
   std::optional<SentFrameCounts> checked_counts_;
   bool needs_drop_check_ = true;
+  // Frames were missing at the last check.
+  bool needs_synchronization_ = false;
+  // The sum of the device's and its qdiscs' counters, which can restart from zero.
+  uint64_t kernel_drop_count_ = 0;
   TimePoint next_drop_check_time_;
   std::future<FinalCounts> final_counts_;
 };

@@ -24,6 +24,7 @@ constexpr size_t kMaxPriorityFlowCount = 1024;
 constexpr size_t kMaxSearchedFlowCount = 8;
 // Each class leaves this fraction of the store's slots to the next higher one.
 constexpr size_t kClassReserveDivisor = 12;
+constexpr size_t kMaxNeighborFrameCount = 16;
 
 }  // namespace
 
@@ -237,6 +238,12 @@ void TapInputQueue::AddFrames(const FrameSegmenter& read, size_t queue_index, Ti
     }
     Slot* slot = store_.Add(read, queue_index, now, match.key, count);
     if (slot != nullptr) {
+      if (!packet || (packet->is_ipv6() && IsNeighborDiscovery(packet->bytes()))) {
+        if (neighbor_slots_.size() == kMaxNeighborFrameCount) {
+          neighbor_slots_.erase(neighbor_slots_.begin());
+        }
+        neighbor_slots_.push_back(slot);
+      }
       flow != nullptr ? AppendEntry(*flow, slot, traffic_class) : AddFragment(slot, *packet, match);
     } else if (!is_unpaused) {
       store_.KeepRead(read);
@@ -396,6 +403,13 @@ std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {
   return frame;
 }
 
+void TapInputQueue::PeekNeighborFrames(TimePoint time, const std::function<void(Bytes)>& visit) {
+  for (const Slot* slot : neighbor_slots_) {
+    if (slot->push_time >= time) visit(store_.GetFrame(*slot));
+  }
+  neighbor_slots_.clear();
+}
+
 void TapInputQueue::RemoveEntry(Flow& flow, std::pmr::list<Entry>::iterator position,
                                 bool is_taken) {
   const Entry entry = *position;
@@ -406,6 +420,7 @@ void TapInputQueue::RemoveEntry(Flow& flow, std::pmr::list<Entry>::iterator posi
     unpaused_frame_count_ -= entry->packet_count;
   }
   flow.entries.erase(position);
+  std::erase(neighbor_slots_, entry.slot);
   if (flow.fragment_count > 0) {
     flow.fragment_count -= fragments_.erase(GetFragmentKey(flow, entry));
   }

@@ -97,6 +97,9 @@ class TapInputQueue {
   // `link_time` is when the link became free for it. A frame that was pushed later gives way to an
   // earlier one, so that a late batch leaves the link no idle time.
   std::optional<Bytes> Pop(TimePoint now, TimePoint link_time = kNever);
+  // Shows each waiting frame of ARP or neighbor discovery once, if it was pushed at `time` or
+  // later.
+  void PeekNeighborFrames(TimePoint time, const std::function<void(Bytes)>& visit);
   // When the frame that Pop returned last was pushed; at first, the newest recovered frame.
   [[nodiscard]] TimePoint last_push_time() const { return last_push_time_; }
   [[nodiscard]] size_t last_packet_count() const { return last_packet_count_; }
@@ -248,6 +251,8 @@ class TapInputQueue {
   size_t last_queue_index_ = 0;
   size_t last_packet_count_ = 1;
   std::vector<uint8_t> marked_frame_;
+  // The newest of the frames that PeekNeighborFrames has yet to show.
+  std::vector<const Slot*> neighbor_slots_;
 };
 
 }  // namespace suvi

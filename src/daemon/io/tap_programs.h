@@ -33,8 +33,8 @@ struct SteeringChoice {
   static constexpr int kCountShift = 8;
   static constexpr uint32_t kChoiceMask = (1 << kCountShift) - 1;
 
-  // The number of entered frames, modulo 2^24, above the choice: a slot's class, or a group's queue
-  // from kTcpQueue or kFirstHashedQueue on.
+  // The number of entered frames, modulo 2^24, above the choice: a slot's class, or a group's
+  // queue.
   uint32_t state = 0;
   // The ToR's count, above zeros.
   uint32_t left_state = 0;

@@ -21,7 +21,7 @@ inline constexpr size_t kUnpausedQueue = 0;
 // The first of one for each class. TCP slows down on ECN marks, so its backlog can be in the ToR,
 // where each flow has its turn. Further destinations take an empty one from kFirstSharedTcpQueue.
 inline constexpr size_t kTcpQueue = 1;
-// Only of the default class.
+// Only of the default class. Further destinations take a shared queue.
 inline constexpr size_t kIcmpQueue = kTcpQueue + kTrafficClassCount;
 // Other packets use these, by their class, destination and protocol; see tap_steering.h. Each class
 // has one of its own, and can take any of the shared ones that is empty.

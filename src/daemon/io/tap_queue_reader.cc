@@ -79,12 +79,14 @@ TapQueueSet TapQueueReader::GetReadableQueues() const {
   return queues;
 }
 
+void TapQueueReader::CollectEvents() {
+  std::array<epoll_event, kTapQueueCount> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), /*timeout=*/0);
+  for (int index = 0; index < count; ++index) ready_queues_.set(events[index].data.u32);
+}
+
 bool TapQueueReader::ReadReadyQueues() {
-  if (std::exchange(may_have_events_, false)) {
-    std::array<epoll_event, kTapQueueCount> events;
-    const int count = epoll_wait(epoll_.get(), events.data(), events.size(), /*timeout=*/0);
-    for (int index = 0; index < count; ++index) ready_queues_.set(events[index].data.u32);
-  }
+  if (std::exchange(may_have_events_, false)) CollectEvents();
   const size_t earlier_read_count = read_count_;
   while (read_count_ < kMaxReadsPerBatch && read_size_ < kMaxReadSizePerBatch) {
     const TapQueueSet queues = GetReadableQueues();
@@ -111,7 +113,10 @@ bool TapQueueReader::ReadQueue(size_t index) {
   if (frame) {
     const size_t frame_count = input_.Push(ParseHeader(header), *frame, now, layout_index);
     log_.AddRead(index, *frame, frame_count);
-    frame_counts_[index] += frame_count;
+    Totals& totals = totals_[index];
+    ++totals.read_count;
+    totals.frame_count += frame_count;
+    totals.size += frame->size() + (frame_count - 1) * kMaxTcpFrameHeaderSize;
     ++read_count_;
     // A large segment can be cut into tiny frames.
     read_size_ += std::max(frame->size(), frame_count * kMaxTcpFrameHeaderSize);
@@ -120,18 +125,9 @@ bool TapQueueReader::ReadQueue(size_t index) {
   return frame.has_value();
 }
 
-TapQueueSet TapQueueReader::UpdateThrottledQueues() {
-  for (size_t index = 0; index < queues_.size(); ++index) {
-    const size_t backlog = input_.GetBacklog(GetLayoutIndex(index));
-    const size_t limit = GetBacklogLimit(GetLayoutIndex(index));
-    // The other half of the backlog keeps the link busy until the senders have resumed.
-    if (backlog >= limit) {
-      throttled_queues_.set(index);
-    } else if (!ready_queues_[index] && backlog <= limit / 2) {
-      throttled_queues_.reset(index);
-    }
-  }
-  return throttled_queues_;
+TapQueueSet TapQueueReader::SelectEmptyQueues(TapQueueSet queues) {
+  if ((queues & ~ready_queues_).any()) CollectEvents();
+  return queues & ~ready_queues_;
 }
 
 bool HasRingInput(std::span<const FileDescriptor> queues) {

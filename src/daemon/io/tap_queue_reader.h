@@ -4,7 +4,6 @@
 #include "daemon/io/poll_set.h"
 #include "daemon/io/taken_frame_log.h"
 #include "daemon/io/tap_input_queue.h"
-#include "daemon/io/tap_qdiscs.h"
 
 namespace suvi {
 
@@ -20,6 +19,14 @@ class TapQueueReader {
     size_t other_backlog = 0;
     // For kFragmentTimeout and the frames' push times.
     TimePoint (*get_time)() = GetMonotonicTime;
+  };
+
+  // What this object has read from a queue.
+  struct Totals {
+    uint64_t read_count = 0;
+    uint64_t frame_count = 0;
+    // At least the bytes of those frames.
+    uint64_t size = 0;
   };
 
   // All arguments must outlive the object.
@@ -39,17 +46,16 @@ class TapQueueReader {
   [[nodiscard]] size_t GetLastQueueIndex() const {
     return input_.last_queue_index() - std::min(input_.last_queue_index(), first_layout_index_);
   }
-  // The frames that this object has read from a queue.
-  [[nodiscard]] uint64_t GetFrameCount(size_t index) const { return frame_counts_[index]; }
-  // For a device without backpressure: the queues whose senders must slow down. Call it after
-  // ReadQueues.
-  TapQueueSet UpdateThrottledQueues();
+  [[nodiscard]] const Totals& GetTotals(size_t index) const { return totals_[index]; }
+  // Returns those of `queues` whose rings are known to be empty now.
+  TapQueueSet SelectEmptyQueues(TapQueueSet queues);
 
  private:
   // The index in tap_queue_layout.h. The only queue of a pausable device is like that of TCP.
   [[nodiscard]] size_t GetLayoutIndex(size_t index) const { return first_layout_index_ + index; }
   [[nodiscard]] size_t GetBacklogLimit(size_t layout_index) const;
   [[nodiscard]] TapQueueSet GetReadableQueues() const;
+  void CollectEvents();
   bool ReadReadyQueues();
   // Returns false if the queue is empty.
   bool ReadQueue(size_t index);
@@ -65,8 +71,7 @@ class TapQueueReader {
   bool may_have_events_ = true;
   // Both are by the index in queues_. The first are not known to be empty.
   TapQueueSet ready_queues_;
-  TapQueueSet throttled_queues_;
-  std::array<uint64_t, kTapQueueCount> frame_counts_{};
+  std::array<Totals, kTapQueueCount> totals_;
   // Of this batch.
   size_t read_count_ = 0;
   size_t read_size_ = 0;

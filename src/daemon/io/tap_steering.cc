@@ -34,7 +34,7 @@ constexpr size_t kFlowSlotOffset = offsetof(FrameCounterValue, flow_slots);
 constexpr size_t kStateOffset = offsetof(SteeringChoice, state);
 constexpr size_t kLeftOffset = offsetof(SteeringChoice, left_state);
 
-// The queues among which the groups of TCP, or of the other protocols, choose.
+// The queues among which the groups of a protocol choose.
 struct QueuePool {
   [[nodiscard]] bool is_tcp() const { return first_class_queue == kTcpQueue; }
 
@@ -43,6 +43,7 @@ struct QueuePool {
   size_t shared_count;
 };
 constexpr QueuePool kTcpPool{kTcpQueue, kFirstSharedTcpQueue, kSharedTcpQueueCount};
+constexpr QueuePool kIcmpPool{kIcmpQueue, kFirstSharedQueue, kSharedQueueCount};
 constexpr QueuePool kHashedPool{kFirstHashedQueue, kFirstSharedQueue, kSharedQueueCount};
 
 // The registers that outlast a load from the packet.
@@ -247,7 +248,7 @@ Program FindShortestQueue(const QueuePool& pool) {
   };
   Program program = Join({SelectClassQueue(pool.first_class_queue), AddressQueue(BPF_REG_1, kQueue),
                           CountPendingFrames(kLeastCount, BPF_REG_1, 0)});
-  if (!pool.is_tcp()) {
+  if (pool.first_class_queue == kFirstHashedQueue) {
     program = Join({program, SelectFirstChoice(BPF_REG_2), AddressQueue(BPF_REG_1, BPF_REG_2),
                     compare_queue(BPF_REG_1, 0, BPF_JGT)});
   }
@@ -274,12 +275,12 @@ Program EnterGroup(const QueuePool& pool) {
       BPF_REG_1,
       {FindShortestQueue(pool), AddressQueue(BPF_REG_1, kQueue),
        StoreWord(BPF_REG_1, kQueueClassOffset, kClass), AddressGroup(BPF_REG_1, pool),
-       Compute(BPF_SUB, kQueue, pool.first_class_queue), ChangeChoice(BPF_REG_1, kQueue)});
+       Compute(BPF_XOR, kQueue, GetInitialQueue(pool.is_tcp())), ChangeChoice(BPF_REG_1, kQueue)});
   // OpenDatagrams expects the rest of a datagram in the queue of its first fragment.
   return Join({AddressGroup(BPF_REG_1, pool), SkipIfLaterFragment({move_group}),
                EnterChoice(kQueue, BPF_REG_1),
                Compute(BPF_AND, kQueue, SteeringChoice::kChoiceMask),
-               Compute(BPF_ADD, kQueue, pool.first_class_queue)});
+               Compute(BPF_XOR, kQueue, GetInitialQueue(pool.is_tcp()))});
 }
 
 // Counts the packet in kQueue, and makes that the program's result.
@@ -294,17 +295,17 @@ Program SelectPausableQueue(const HostAddresses& host, const ClassPlan* classes)
       classes == nullptr ? Compute(BPF_MOV, kClass, kDefaultClass)
                          : Join({bpf::Classify(*classes, host.has_ipv6(), kClass), EnterFlowSlot(),
                                  SkipUnlessFragment({FollowFirstFragment()})});
+  const auto finish = [&](const QueuePool& pool) {
+    return Join({classes == nullptr ? SelectClassQueue(pool.first_class_queue) : EnterGroup(pool),
+                 EnterQueue(), bpf::Exit()});
+  };
   return Join(
       {StoreVariables(), select_class, LoadVariable(BPF_REG_0, kProtocol),
-       SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_TCP,
-              {classes == nullptr ? SelectClassQueue(kTcpQueue) : EnterGroup(kTcpPool),
-               EnterQueue(), bpf::Exit()}),
-       Compute(BPF_MOV, kQueue, kIcmpQueue), Compute(BPF_MUL, BPF_REG_0, kTrafficClassCount),
-       Combine(BPF_ADD, BPF_REG_0, kClass),
-       SkipIf(
-           BPF_REG_0, BPF_JEQ, IPPROTO_ICMP * kTrafficClassCount + kDefaultClass,
-           {SkipIf(BPF_REG_0, BPF_JEQ, IPPROTO_ICMPV6 * kTrafficClassCount + kDefaultClass,
-                   {classes == nullptr ? SelectFirstChoice(kQueue) : EnterGroup(kHashedPool)})})});
+       SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_TCP, {finish(kTcpPool)}),
+       SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_ICMPV6, {Compute(BPF_MOV, BPF_REG_0, IPPROTO_ICMP)}),
+       SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_ICMP,
+              {SkipIf(kClass, BPF_JNE, kDefaultClass, {finish(kIcmpPool)})}),
+       classes == nullptr ? SelectFirstChoice(kQueue) : EnterGroup(kHashedPool)});
 }
 
 // Runs `body` if a queue that is not read slows down the packet's sender: TCP by its window, and

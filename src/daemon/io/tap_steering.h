@@ -17,6 +17,10 @@
 
 namespace suvi {
 
+// A group's choice is its queue's index XOR this, so that a new group has the default class's
+// queue.
+constexpr size_t GetInitialQueue(bool is_tcp) { return is_tcp ? kTcpQueue : kFirstHashedQueue; }
+
 struct SteeringProgram {
   // For TUNSETSTEERINGEBPF. It also counts the entered frames.
   FileDescriptor descriptor;

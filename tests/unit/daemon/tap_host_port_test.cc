@@ -148,48 +148,64 @@ TEST(TapHostPortTest, FramesThatAreWrittenDuringAChangeOfTheMacAddressArrive) {
   });
 }
 
-// Returns the number of the device's token buckets that have `rate` in the notation of tc.
-int CountTokenBuckets(const std::string& rate) {
-  const std::string command = "tc qdisc show dev tap0 | grep -c 'tbf.* rate " + rate + " '";
-  // NOLINTNEXTLINE(cert-env33-c)
-  const std::unique_ptr<FILE, int (*)(FILE*)> output(popen(command.c_str(), "r"), pclose);
-  std::array<char, 16> text{};
-  return std::stoi(fgets(text.data(), text.size(), output.get()));
+int RunShell(const std::string& command) {
+  return std::system(command.c_str());  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
 }
 
-TEST(TapHostPortTest, WithoutBackpressureAQueueIsThrottledUntilItsBacklogHasLeft) {
+// With sch_plug, the buckets have no rate. Without it, theirs would need 340 s for the datagrams.
+TEST(TapHostPortTest, WithoutBackpressureTheRingGetsOnlyTheCreditsThatThePortRenews) {
   RunInNewNamespace([] {
+    constexpr uint32_t kDatagramCount = 30'000;
     TestPort test_port(/*has_hook_programs=*/true, /*may_have_backpressure=*/false);
     // The port replaces the kernel's default qdiscs.
-    // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
-    ASSERT_EQ(std::system("tc qdisc delete dev tap0 root && ip address add 198.18.0.2/24 dev tap0"),
+    ASSERT_EQ(RunShell("tc qdisc delete dev tap0 root && ip link set tap0 txqueuelen 16384 && "
+                       "ip address add 198.18.0.2/24 dev tap0"),
               0);
-    const auto wait_for_buckets = [&](const std::string& rate, int count, bool takes_frames) {
-      for (int attempt = 0; attempt < 2000; ++attempt) {
-        test_port.RunBatch();
-        while (takes_frames && test_port.port->ReadFrame(kAllClasses)) {
-        }
-        if (CountTokenBuckets(rate) == count) return true;
-      }
-      return false;
-    };
-    ASSERT_TRUE(
-        wait_for_buckets("64Mbit", kFirstSharedTcpQueue - kIcmpQueue, /*takes_frames=*/true));
-    // The port restores the neighbor entries last.
-    // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
-    while (std::system("ip neighbor | grep -q PERMANENT") != 0) test_port.RunBatch();
+    const TimePoint deadline = GetMonotonicTime() + std::chrono::seconds(100);
+    while (RunShell("ip neighbor | grep -q PERMANENT && tc qdisc | grep -q 'tbf 5520:'") != 0) {
+      ASSERT_LT(GetMonotonicTime(), deadline);
+      test_port.RunBatch();
+    }
     const FileDescriptor sender = OpenSocket(AF_INET);
-    const int buffer_size = 8 << 20;
+    const int buffer_size = 128 << 20;
     setsockopt(sender.get(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer_size, sizeof buffer_size);
     const sockaddr_in gateway{AF_INET, htons(9), {inet_addr("198.18.0.1")}};
-    const std::array<char, 1400> payload{};
-    for (int count = 0; count < 300; ++count) {
-      sendto(sender.get(), payload.data(), payload.size(), 0,
+    for (std::array<uint32_t, 350> payload{}; payload.back() < kDatagramCount; ++payload.back()) {
+      sendto(sender.get(), payload.data(), sizeof payload, 0,
              reinterpret_cast<const sockaddr*>(&gateway), sizeof gateway);
     }
-    EXPECT_TRUE(wait_for_buckets("1Mbit", 1, /*takes_frames=*/false));
-    EXPECT_TRUE(
-        wait_for_buckets("64Mbit", kFirstSharedTcpQueue - kIcmpQueue, /*takes_frames=*/true));
+    // The ring would have taken over half of them.
+    EXPECT_EQ(RunShell("tc -s qdisc show dev tap0 root | grep -q 'backlog .* 2[0-9]\\{4\\}p'"), 0);
+    for (uint32_t number = 0; number < kDatagramCount;) {
+      ASSERT_LT(GetMonotonicTime(), deadline) << number;
+      test_port.RunBatch();
+      while (const std::optional<Bytes> frame = test_port.port->ReadFrame(kAllClasses)) {
+        ASSERT_EQ(std::memcmp(frame->last(sizeof number).data(), &number, sizeof number), 0);
+        ++number;
+      }
+      test_port.port->FinishReading();
+    }
+  });
+}
+
+TEST(TapHostPortTest, PausedPortShowsEachArpFrameOnceAndKeepsIt) {
+  RunInNewNamespace([] {
+    TestPort test_port;
+    const sockaddr_ll destination{.sll_family = AF_PACKET,
+                                  .sll_protocol = htons(kArpEtherType),
+                                  .sll_ifindex = static_cast<int>(if_nametoindex("tap0")),
+                                  .sll_halen = sizeof(MacAddress)};
+    const std::array<uint8_t, 28> packet{};
+    ASSERT_GT(sendto(OpenSocket(AF_PACKET).get(), packet.data(), packet.size(), 0,
+                     reinterpret_cast<const sockaddr*>(&destination), sizeof destination),
+              0);
+    int frame_count = 0;
+    for (int batch = 0; batch < 2; ++batch) {
+      test_port.RunBatch();
+      test_port.port->PeekFrames(GetMonotonicTime(), [&](Bytes) { ++frame_count; });
+    }
+    EXPECT_EQ(frame_count, 1);
+    EXPECT_TRUE(test_port.port->ReadFrame(kAllClasses));
   });
 }
 

@@ -80,13 +80,16 @@ TEST_F(TapQueueReaderTest, BlockedDestinationPausesOnlyItsQueue) {
   EXPECT_EQ(RunBatch(100).size(), 1);
   EXPECT_EQ(input_.GetBacklog(kFirstHashedQueue), kBacklogFrameCount * kFrameSize);
   EXPECT_FALSE(reader_->HasReadableQueue());
-  EXPECT_EQ(reader_->UpdateThrottledQueues(), TapQueueSet().set(kFirstHashedQueue));
+  const TapQueueSet all_queues = TapQueueSet().set();
+  EXPECT_EQ(~reader_->SelectEmptyQueues(all_queues), TapQueueSet().set(kFirstHashedQueue));
 
   rejected_protocol_.reset();
   EXPECT_EQ(RunBatch(20).size(), 20);
-  EXPECT_TRUE(reader_->UpdateThrottledQueues().any());
+  EXPECT_FALSE(reader_->SelectEmptyQueues(all_queues).all());
   EXPECT_EQ(RunBatch(100).size(), 20);
-  EXPECT_TRUE(reader_->UpdateThrottledQueues().none());
+  EXPECT_TRUE(reader_->SelectEmptyQueues(all_queues).all());
+  ASSERT_TRUE(Send(kIcmpQueue, {.protocol = IPPROTO_ICMP}));
+  EXPECT_FALSE(reader_->SelectEmptyQueues(all_queues)[kIcmpQueue]);
   EXPECT_EQ(storage_.Get().counters.refused.GetTotal(), 0);
 }
 

@@ -186,6 +186,18 @@ TEST_F(TapSteeringTest, TcpForAnotherDestinationTakesAnotherQueue) {
   }
 }
 
+TEST_F(TapSteeringTest, IcmpForAnotherDestinationTakesAnotherQueue) {
+  Frame frame = BuildFrame({.protocol = IPPROTO_ICMP});
+  Frame other_frame = frame;
+  StoreInteger<uint32_t>(&other_frame[kEthernetHeaderSize + 16], 1);
+  EXPECT_EQ(SelectQueue(frame), kIcmpQueue);
+  const size_t queue_index = SelectQueue(other_frame);
+  EXPECT_GE(queue_index, kFirstSharedQueue);
+  TakeFrame(kIcmpQueue, frame);
+  TakeFrame(queue_index, other_frame);
+  EXPECT_EQ(SelectQueue(other_frame), kIcmpQueue);
+}
+
 TEST_F(TapSteeringTest, OnlyPacketsWithASocketArePaused) {
   Frame frame = BuildUdpFrame(1, {});
   StoreInteger<uint32_t>(&frame[kEthernetHeaderSize + 12], kHostAddress);
@@ -273,9 +285,12 @@ TEST_F(TapSteeringTest, FlowChangesItsQueueOnceItsLostFramesAreSettled) {
   const SentFrameCounts outdated_counts = ReadFrameCounter(counter_).value();
   const Frame frame = BuildFrame({.type_of_service = kTrainingService});
   EXPECT_EQ(SelectQueue(frame), bulk_queue);
-  log_.Settle(outdated_counts);
+  log_.Settle(outdated_counts, /*is_synchronized=*/true);
   EXPECT_EQ(SelectQueue(frame), bulk_queue);
-  log_.Settle(ReadFrameCounter(counter_).value());
+  // The missing frames can be with a stalled processor.
+  EXPECT_FALSE(log_.Settle(ReadFrameCounter(counter_).value(), /*is_synchronized=*/false));
+  EXPECT_EQ(SelectQueue(frame), bulk_queue);
+  EXPECT_TRUE(log_.Settle(ReadFrameCounter(counter_).value(), /*is_synchronized=*/true));
   EXPECT_EQ(SelectQueue(frame), kTcpQueue + GetQueueOffset(kTrainingClass));
 }
 
