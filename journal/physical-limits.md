@@ -11,8 +11,8 @@ The others are [known issues](../docs/known-issues.md) again. No behavior change
 | [One of two backlogs ends in mid-window](balance-failures.md#what-remains-needs-foresight) | Two runs that differ only in which backlog is longer give the same inputs when the packet chooses. Either choice fails in one of them | Holding the packet, or keeping all links under 90%, would pass. Both delay other traffic, which ranks above balance |
 | [A link's delay is 10 P or more](bugs/late-failover-by-delay-or-fallback.md) | A cut behind the next hop changes no input of the sender for one link delay, so the deadline precedes any sign of it | Shorter delays; see below |
 
-The first two keep their expected failures, `SlowDestinationDoesNotStopItsSendersOtherFlows` and `BalanceHoldsInTheWindowInWhichABacklogEnds`. Three earlier limits have
-`OnlyLinkThatLosesAlmostAllDatagramsIsNotRemoved`, `test_stream_client_that_changes_its_mac_address_silently_keeps_receiving` and `test_carrier_losses_beside_another_sender_end_no_session_without_privileges`.
+The first two keep their expected failures, `SlowDestinationDoesNotStopItsSendersOtherFlows` and `BalanceHoldsInTheWindowInWhichABacklogEnds`. Two earlier limits have
+`test_stream_client_that_changes_its_mac_address_silently_keeps_receiving` and `test_carrier_losses_beside_another_sender_end_no_session_without_privileges`.
 
 ## Arguments that did not hold
 

@@ -65,16 +65,14 @@ void SetTimer(const FileDescriptor& timer, TimePoint time) {
 }  // namespace
 
 HeartbeatThread::HeartbeatThread(const SwitchConfig& config, SharedState state,
-                                 LinkSockets& sockets, uint64_t seed, RecoveryClock recovery_clock)
+                                 LinkSockets& sockets, uint64_t seed)
     : shared_state_(state),
       sockets_(sockets),
       heartbeat_(config, state, *this, seed, GetMonotonicTime()),
       wake_timer_(CreateTimer()),
       deadline_timer_(CreateTimer()),
       late_time_(heartbeat_.state().late_time.Get()),
-      wake_time_(heartbeat_.GetWakeTime()),
-      recovery_clock_(recovery_clock) {
-  recovery_clock_->Advance(GetMonotonicTime());
+      wake_time_(heartbeat_.GetWakeTime()) {
   hang_detector_.RecordProgress(kNever);
   SetTimer(wake_timer_, wake_time_);
   if (state.counters().start_count.Get() == 0) {
@@ -118,11 +116,6 @@ void HeartbeatThread::StartThread() {
   }
 }
 
-void HeartbeatThread::FinishStart() {
-  const std::lock_guard lock(recovery_mutex_);
-  recovery_clock_.reset();
-}
-
 void HeartbeatThread::FinishBatch(TimePoint deadline) {
   const TimePoint late_time = state().late_time.Get();
   if (std::exchange(late_time_, late_time) != late_time) {
@@ -142,12 +135,9 @@ void HeartbeatThread::Run() {
   SetSchedulingPriority(preempts, base_nice);
   TimePoint deadline = GetMonotonicTime();
   while (true) {
-    if (const std::lock_guard lock(recovery_mutex_); recovery_clock_) {
-      // Input must not wait for a distant deadline.
-      const TimePoint now = GetMonotonicTime();
-      deadline =
-          std::min({deadline, recovery_clock_->Advance(now), now + state().probe_period.Get()});
-    }
+    // Input must not wait for a distant deadline.
+    if (is_starting_)
+      deadline = std::min(deadline, GetMonotonicTime() + state().probe_period.Get());
     Wait(deadline);
     if (is_stopping_) return;
     const TimePoint now = GetMonotonicTime();

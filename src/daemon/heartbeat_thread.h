@@ -3,11 +3,9 @@
 #include <pthread.h>
 
 #include <atomic>
-#include <mutex>
 
 #include "daemon/hang_detector.h"
 #include "daemon/io/link_sockets.h"
-#include "daemon/recovery_clock.h"
 #include "emulation/emulated_heartbeat.h"
 
 namespace suvi {
@@ -22,15 +20,15 @@ class HeartbeatThread final : private HeartbeatOutput {
   // `config` and `sockets` must outlive the object. Until the thread exists, and if it cannot
   // be created, RecordProgress does its work.
   HeartbeatThread(const SwitchConfig& config, SharedState state, LinkSockets& sockets,
-                  uint64_t seed, RecoveryClock recovery_clock);
+                  uint64_t seed);
   HeartbeatThread(const HeartbeatThread&) = delete;
   HeartbeatThread& operator=(const HeartbeatThread&) = delete;
   ~HeartbeatThread() override;
 
   [[nodiscard]] HeartbeatState& state() { return heartbeat_.state(); }
 
-  // Stops the RecoveryClock.
-  void FinishStart();
+  // Until then, the thread runs in every probe period.
+  void FinishStart() { is_starting_ = false; }
   // Call it after each bounded piece of work. Until the first call, the switch counts as alive.
   void RecordProgress(TimePoint now) {
     hang_detector_.RecordProgress(now);
@@ -70,9 +68,7 @@ class HeartbeatThread final : private HeartbeatOutput {
   // The CPU time that the thread has earned less what it has used, if it had its full credit.
   Duration full_balance_ = Duration::min() / 2;
 
-  // The batches take it only in FinishStart.
-  std::mutex recovery_mutex_;
-  std::optional<RecoveryClock> recovery_clock_;
+  std::atomic<bool> is_starting_ = true;
   std::atomic<bool> is_stopping_ = false;
   // When to create the thread at the latest; kNever after the attempt.
   TimePoint creation_time_ = kNever;

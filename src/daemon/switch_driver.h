@@ -14,7 +14,6 @@
 #include "daemon/io/neighbor_watch.h"
 #include "daemon/io/port_storage.h"
 #include "daemon/port_reload.h"
-#include "daemon/recovery_clock.h"
 #include "emulation/emulated_switch.h"
 
 namespace suvi {
@@ -90,6 +89,7 @@ class SwitchDriver final : private SwitchOutput {
   void HandOver(ControlConnection& connection, Duration ready_timeout);
 
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
+  [[nodiscard]] bool IsNeighborGone(PortIndex port) override { return links_.IsNeighborGone(port); }
   [[nodiscard]] bool IsCapturing() const override { return control_.is_capturing(); }
   void CaptureRecord(PortIndex port, bool is_outgoing, Bytes record) override;
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;

@@ -29,6 +29,11 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
   [[nodiscard]] PortStatus GetPortStatus(PortIndex port) const override;
   [[nodiscard]] Duration GetBatchingWait(PortIndex port, Duration round_trip,
                                          bool is_probe_due) override;
+  [[nodiscard]] bool IsLinkClosed(PortIndex port) override {
+    const WireControl& control = state_.GetWireControl(port);
+    return control.is_outgoing_cut.Get() || control.is_incoming_cut.Get() ||
+           output_.IsNeighborGone(port);
+  }
   void ScheduleRecord(PortIndex port, Packet& packet) override;
   void HoldRecord(PortIndex port, Bytes record, TimePoint ready_time) override;
   void ObserveRecord(PortIndex port, bool is_outgoing, Bytes record) override;

@@ -86,11 +86,8 @@ def run_short_pause(trial):
 def run_long_pause(trial):
     trial.start_all_to_all()
     pause_tor(trial, 2 * trial.hold_timeout_s)
-    require(trial.fabric.get_stats()["totals"]["unconfirmed"]["hold_timeout"] > 0,
-            "progress: no packet for the paused rack was given up within twice hold_timeout")
     trial.fabric.sleep_periods(20)
-    trial.check_record(may_lose=lambda flow: flow.destination.tor == TORS[0],
-                       allowed_reasons=("hold_timeout",))
+    trial.check_record()
     trial.check_recovery()
 
 

@@ -11,6 +11,7 @@ class Edit(NamedTuple):
 
 CHANNEL = "core/transport/ingress_channel.cc"
 RECOVERY = "core/transport/ingress_channel_recovery.cc"
+EXPIRY = "core/transport/ingress_channel_expiry.cc"
 GIVE_UP = "core/transport/give_up_timer.cc"
 EGRESS = "core/transport/egress.cc"
 TRANSACTION = "core/custody/transaction.cc"
@@ -40,13 +41,16 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(GIVE_UP, "    route_deadline_ = kNever;\n  } else", "  } else"),
     ],
     "host_progress_restarts_the_hold_timeout": [
-        Edit(GIVE_UP, " || report.progress_count != progress_count_", ""),
+        Edit(GIVE_UP, " || report.progress_count != blocked_.count", ""),
     ],
     "only_a_fresh_report_ends_the_hold_timeout": [
-        Edit(GIVE_UP, "host_failure_end_, echoed_send_time", "now, echoed_send_time"),
+        Edit(GIVE_UP, "std::max(end, echoed_send_time)", "std::max(now, echoed_send_time)"),
     ],
-    "slow_path_is_no_absence_of_the_host": [
-        Edit(GIVE_UP, "!HasPacketForHost(report)", "false"),
+    "silent_rack_keeps_its_packets": [
+        Edit(GIVE_UP, "return route_ == RouteStatus::kNone ?", "return true ?"),
+    ],
+    "port_without_another_flow_gets_backpressure": [
+        Edit(EXPIRY, " && HasOtherFlow(port);", ";"),
     ],
     "session_timeout_follows_the_probe_period": [
         Edit("core/link/link_expiry.h",
@@ -223,7 +227,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "    return active.window.MarkResolved(header.sequence);"),
     ],
     "sent_packets_are_given_up_oldest_first": [
-        Edit(RECOVERY, "  GiveUpSentPackets(reason);",
+        Edit(EXPIRY, "  GiveUpSentPackets(reason);",
              "  Packet* oldest = sent_.size() < 2 ? nullptr : sent_.PopFront();\n"
              "  GiveUpSentPackets(reason);\n"
              "  if (oldest != nullptr) sent_.PushBack(oldest);"),
@@ -371,7 +375,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit("core/transport/class_order.cc", "if (!must_wait) {", "if (true) {"),
     ],
     "class_waits_until_a_give_up_is_stored": [
-        Edit(RECOVERY, "if (!sent_.empty()) MarkUnsettled();", ""),
+        Edit(EXPIRY, "MarkUnsettled();", ""),
     ],
     "egress_stores_an_advanced_base": [
         Edit(EGRESS, "log_.Resolve(key, header.base - 1, header.base - 1);", ""),

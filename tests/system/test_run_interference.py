@@ -40,7 +40,7 @@ def test_long_outage_from_another_process_is_a_fault(start_fabric: Callable[...,
     fabric.run("fault", actions[1], "tor-0-0")
     assert run.wait(TIMEOUT_S) == 0
     summary = read_summary(fabric.directory)
-    assert summary["packets"]["missing"] > 0
+    assert (summary["packets"]["missing"] > 0) == (actions[0] == "kill")
     assert [fault["action"] for fault in summary["faults"]] == actions
 
 

@@ -6,6 +6,7 @@ import ctypes
 import os
 import resource
 import signal
+import time
 from collections.abc import Callable, Iterator
 
 import pytest
@@ -43,7 +44,7 @@ def stop_host_threads(pid: int) -> Iterator[None]:
 
 
 @pytest.mark.parametrize("stop_hosts", [stop_process, stop_host_threads])
-def test_loss_in_a_stall_of_the_hosts_fails_the_run(
+def test_stall_of_the_hosts_loses_nothing(
         make_fabric: Callable[[], Fabric],
         stop_hosts: Callable[[int], contextlib.AbstractContextManager[None]]) -> None:
     fabric = make_fabric()
@@ -57,15 +58,16 @@ def test_loss_in_a_stall_of_the_hosts_fails_the_run(
     try:
         wait_until(lambda: fabric.get_totals()["accepted"] >= 100)
         with stop_hosts(process.pid):
-            wait_until(lambda: fabric.get_totals()["unconfirmed"]["hold_timeout"] > 0)
+            wait_until(lambda: fabric.query("stats")["hosts"][1]["blocked_writes"] > 0)
+            time.sleep(2)
         process.wait(timeout=40)
     finally:
         process.kill()
     summary = read_summary(fabric.directory)
-    assert process.returncode == 1
+    assert process.returncode == 0
+    assert summary["packets"]["missing"] == 0
     for promise in ("order", "accounting"):
-        assert summary["promises"][promise] == "fail"
-        assert "traffic hosts did not run" in json.dumps(summary["promise_details"][promise])
+        assert summary["promises"][promise] == "pass"
 
 
 def forbid_file_growth() -> None:

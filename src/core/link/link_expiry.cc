@@ -9,6 +9,9 @@ namespace {
 constexpr uint64_t kMaxUnansweredPeriods = 8;
 // Meanwhile its hellos cannot be answers. Another restart of either end begins the handshake again.
 constexpr int kMaxUnansweredRoundTrips = 2;
+// Checks begin after this silence, so that the removal of a dead link is flooded only once.
+constexpr int kClosureCheckPeriods = kDeadIntervalPeriods - 2;
+constexpr int kClosureChecksPerHoldTimeout = 8;
 // Keeps any value from the wire from overflowing a Duration.
 constexpr Duration kMaxNeighborPeriod = std::chrono::hours(24);
 
@@ -17,9 +20,12 @@ constexpr Duration kMaxNeighborPeriod = std::chrono::hours(24);
 LinkExpiry::LinkExpiry(SwitchContext& context, PortIndex port)
     : context_(context),
       counters_(context.counters.links[port]),
+      port_(port),
       arp_margin_(context.config.IsRemote(port) ? context.config.arp_retry_interval : Duration()),
       input_time_(context.now - counters_.silence.Get()),
       session_time_(context.now),
+      closure_time_(input_time_ + kClosureCheckPeriods * context.limits.probe_period),
+      next_check_time_(closure_time_),
       unanswered_period_count_(counters_.unanswered_period_count.Get()) {}
 
 bool LinkExpiry::IsRemoved() const {
@@ -93,6 +99,20 @@ void LinkExpiry::EndPeriod() {
   if (std::exchange(has_unanswered_input_, false)) ++unanswered_period_count_;
   counters_.silence.Set(context_.now - input_time_);
   counters_.unanswered_period_count.Set(unanswered_period_count_);
+}
+
+void LinkExpiry::CheckClosure(bool is_up, LinkPorts& ports) {
+  const bool is_heard =
+      is_up && context_.now - input_time_ <= kClosureCheckPeriods * context_.limits.probe_period;
+  if (!is_heard && context_.now < next_check_time_) return;
+  const Duration timeout = context_.config.settings.hold_timeout;
+  closure_time_ =
+      !is_heard && ports.IsLinkClosed(port_) ? std::min(closure_time_, context_.now) : kNever;
+  is_closed_ = closure_time_ <= context_.now - timeout;
+  if (is_heard) return;
+  next_check_time_ = context_.now + timeout / kClosureChecksPerHoldTimeout;
+  if (closure_time_ != kNever && !is_closed_)
+    next_check_time_ = std::min(next_check_time_, closure_time_ + timeout);
 }
 
 }  // namespace suvi

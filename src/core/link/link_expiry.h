@@ -1,11 +1,12 @@
 #pragma once
 
 #include "core/link/heartbeat_state.h"
+#include "core/link/link_ports.h"
 #include "core/runtime/switch_context.h"
 
 namespace suvi {
 
-// Decides when a link leaves the topology, which lets the packets behind it be given up.
+// Decides when a link leaves the topology, and whether the packets behind it have a destination.
 //
 // A session with an echo lasts until none of its datagrams has arrived for the *timeout*; if only
 // the outgoing direction fails, the neighbor ends it. Without an echo, the link is removed once the
@@ -14,6 +15,9 @@ namespace suvi {
 // A slow neighbor advances the handshake whenever it runs. One that keeps sending without an answer
 // to this switch, beyond the link's last round trips, does not hear it, and counts as silent. A
 // heartbeat with an echo is an answer, with or without a session.
+//
+// Silence does not show that the neighbor is gone. A removed link is *closed* if all checks of its
+// port during hold_timeout have shown that.
 //
 // This switch's own restart neither adds to a silence nor ends it. Its stall counts, since the
 // socket keeps what arrives meanwhile, unless that socket overflowed.
@@ -26,6 +30,8 @@ class LinkExpiry {
   }
   // Only while the link has no session with an echo.
   [[nodiscard]] bool IsRemoved() const;
+  // Only while it is removed.
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
 
   // A datagram came from a neighbor with which a session is possible.
   void RecordInput();
@@ -46,6 +52,8 @@ class LinkExpiry {
     if (has_echo) session_time_ = context_.now;
   }
   void EndPeriod();
+  // Call it in every period.
+  void CheckClosure(bool is_up, LinkPorts& ports);
 
  private:
   // It has a margin for a pause that is just shorter than hold_timeout, in the longer of the two
@@ -60,6 +68,7 @@ class LinkExpiry {
 
   SwitchContext& context_;
   LinkCounters& counters_;
+  PortIndex port_;
   Duration arp_margin_;
   Duration neighbor_dead_interval_{};
   // When the last datagram of the session arrived, and the last of any kind that counts.
@@ -71,6 +80,10 @@ class LinkExpiry {
   TimePoint answer_time_ = kDistantPast;
   // When the link last had a session with an echo, or returned from its removal.
   TimePoint session_time_;
+  // Of the first of the checks in a row that have found the port closed, or kNever.
+  TimePoint closure_time_;
+  TimePoint next_check_time_;
+  bool is_closed_ = false;
   // The last two stalls, until they are discounted: the kernel reports an overflow only with the
   // next datagram, which a starved switch reads after another stall.
   std::array<Duration, 2> stall_durations_{};

@@ -31,6 +31,9 @@ class LinkPorts {
                                                  bool /*is_probe_due*/) {
     return {};
   }
+  // Whether the link is known to have no far end: it is cut, or the neighbor's process is gone. A
+  // slow neighbor or underlay never gives true. It may take system calls, and decides no route.
+  [[nodiscard]] virtual bool IsLinkClosed(PortIndex /*port*/) { return false; }
   // Writes the wire stamp of each routed record, before SendDatagrams carries it.
   virtual void ScheduleRecord(PortIndex /*port*/, Packet& /*packet*/) {}
   // A received record with a later ready time is still on its wire, and goes to HoldRecord.

@@ -6,8 +6,11 @@ namespace suvi {
 
 // What routing knows about the paths to a rack.
 enum class RouteStatus : uint8_t {
-  // Evidence of a cut: each path has a link that is drained, or had no datagram for hold_timeout.
+  // The rack is gone: each path has a link that is drained or closed.
   kNone,
+  // Each path has such a link, or one that had no datagram for hold_timeout. A switch or an
+  // underlay that is slow enough looks the same.
+  kSilent,
   // Each path has a link that is down or connecting, or a part of the map is still unknown.
   kSuspect,
   // No hop is live, but the map shows a working path. Its grades can lag for any time, so the path

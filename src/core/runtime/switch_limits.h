@@ -7,6 +7,10 @@ namespace suvi {
 // Batch intervals this long are chosen only when many switches share a core.
 inline constexpr Duration kColdCacheGap = std::chrono::milliseconds(3);
 
+// Packets for a destination that may only be slow wait this many times hold_timeout: by default a
+// minute. See journal/expiry-permits-a-drop.md.
+inline constexpr int kRetentionHoldTimeouts = 12;
+
 // The timeouts and bounds of one switch, with every "auto" setting resolved.
 struct SwitchLimits {
   explicit SwitchLimits(const SwitchConfig& config);
@@ -51,8 +55,10 @@ struct SwitchLimits {
   // applies if its rack has no trusted route, and the second otherwise.
   Duration silence_timeout;
   Duration stall_timeout;
-  // A channel whose destination is unreachable or takes nothing for this long gives its packets up.
+  // A channel whose destination is unreachable or takes nothing for this long may give its packets
+  // up. Unless the destination is known to be gone, only the second timeout makes it do so.
   Duration give_up_timeout;
+  Duration retention_timeout;
   // The longest that a restarted switch can take to have its sessions and routes again.
   Duration restart_timeout;
   // How long a path between machines can stay unusable after it has healed.

@@ -35,9 +35,8 @@ void Edge::Restore(const InheritedState& state) {
     // The additional tick makes this process's timestamps later than all of its predecessor's.
     context_.timestamp_origin = custody.header().identity.clock_origin - ChannelTicks(1);
     egress_.Restore(state.write_progress);
-    const Duration downtime = context_.now - context_.counters.commits.batch_time.Get();
-    ingress_.Restore(!state.connections && downtime > context_.limits.give_up_timeout);
-    ingress_.RecordOwnOutage(downtime);
+    ingress_.Restore();
+    ingress_.RecordOwnOutage(context_.now - context_.counters.commits.batch_time.Get());
   } else {
     egress_.log().FinishInterruptedWrite(state.write_progress);
   }

@@ -99,7 +99,8 @@ void HostPort::SetCoalescing(bool is_coalescing) {
 void HostPort::HandleStall(Duration duration) {
   neighbor_.HandleStall(duration);
   // A blocked port must go on showing its host's progress.
-  if (duration > context_.config.settings.hold_timeout && !resume_time_ && !is_write_blocked_) {
+  if (duration > kRetentionHoldTimeouts * context_.config.settings.hold_timeout && !resume_time_ &&
+      !is_write_blocked_) {
     resume_time_ = context_.now + std::max(kPeriodsToResume * context_.config.probe_period(),
                                            kRoundTripsToResume * context_.config.probe_round_trip);
   }

@@ -45,6 +45,11 @@ class AdmissionLedger {
     bool is_long;
   };
 
+  struct Delivery {
+    HostLocation destination;
+    TimePoint time = TimePoint::min();
+  };
+
   explicit AdmissionLedger(SwitchContext& context)
       : context_(context),
         limits_(context.limits),
@@ -110,6 +115,24 @@ class AdmissionLedger {
     return HasCapacity(index, traffic_class) &&
            account.size - account.held_size <
                kThresholdFactor * (limits_.ingress_buffer_size - ingress_size);
+  }
+
+  // Whether the port's hold buffer is full, or a limit on its memory is about to pause it.
+  [[nodiscard]] bool IsShortOfSpace(HostPortIndex index) const {
+    const Port& port = ports_[index];
+    return port.held_size >= limits_.hold_buffer_size ||
+           port.memory_size >= limits_.custody_memory_size / 8 * 7 ||
+           (recovery_time_ >= limits_.max_recovery_time / 8 * 7 &&
+            port.recovery_time >= reserved_recovery_time_ / 8 * 7);
+  }
+  // The port's latest deliveries to two different hosts, apart from those that have stalled since.
+  [[nodiscard]] const std::array<Delivery, 2>& GetDeliveries(HostPortIndex index) const {
+    return ports_[index].deliveries;
+  }
+  void RecordStalledDestination(HostPortIndex index, HostLocation destination) {
+    auto& [latest, previous] = ports_[index].deliveries;
+    if (previous.destination == destination) previous = {};
+    if (latest.destination == destination) latest = std::exchange(previous, {});
   }
 
   [[nodiscard]] bool IsPortCongested(HostPortIndex index) const {
@@ -250,6 +273,9 @@ class AdmissionLedger {
   // then its record has been prefetched, and one commit covers several packets.
   void Confirm(Account& account, Packet* packet) {
     Discharge(account, *packet);
+    auto& [latest, previous] = ports_[packet->source_port].deliveries;
+    if (latest.destination != packet->destination) previous = latest;
+    latest = {packet->destination, context_.now};
     PrefetchLine(context_.custody->slots().GetRecord(packet->slot));
     PrefetchLine(&context_.counters.bucket_confirmations[packet->counter_bucket]);
     confirmed_.PushBack(packet);
@@ -302,6 +328,7 @@ class AdmissionLedger {
     bool is_pausable = true;
     // Those whose buffer has ever had a packet.
     ClassSet used_classes = 0;
+    std::array<Delivery, 2> deliveries;
     PerClass<Buffer> buffers;
   };
 

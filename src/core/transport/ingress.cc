@@ -251,7 +251,7 @@ void Ingress::HandleStall(Duration duration) {
   // A route may have been withdrawn and restored meanwhile.
   if (duration >= context_.limits.dead_interval) {
     for (size_t rack = 0; rack < paths_.size(); ++rack) {
-      if (rack != context_.config.id) paths_[rack].RequireAnswer(context_.now);
+      if (rack != context_.config.id) paths_[rack].HandleStall(duration, context_.now);
     }
   }
   RecordOwnOutage(duration);

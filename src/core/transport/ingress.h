@@ -67,8 +67,8 @@ class Ingress {
   // Runs the timers and sends what windows and uplinks allow.
   void Poll();
 
-  // Takes the recovered packets, before any other call. If `is_expired`, it gives them up.
-  void Restore(bool is_expired);
+  // Takes the recovered packets, before any other call.
+  void Restore();
   // Between batches, after the prefixes have changed: does for the packets what Restore would. No
   // recall may be open.
   void FollowPrefixes();

@@ -299,8 +299,13 @@ class IngressChannel {
   void ExtendBacklog();
   void GiveUpSentPackets(LossReason reason);
   void MarkUnsettled();
-  void DropQueuedPackets(TimePoint cutoff_time, LossReason reason);
-  void DropWaitingPackets(TimePoint cutoff_time, LossReason reason);
+  void DropWaitingPackets(TimePoint cutoff_time, HostPortSet ports, LossReason reason);
+
+  // These are in ingress_channel_expiry.cc.
+  void GiveUpExpiredPackets();
+  [[nodiscard]] bool HasOtherFlow(HostPortIndex port) const;
+  [[nodiscard]] HostPortSet FindPortsThatNeedSpace();
+  void DropQueuedPackets(TimePoint cutoff_time, HostPortSet ports, LossReason reason);
 
   SwitchContext& context_;
   RecordRouter& router_;
@@ -324,6 +329,8 @@ class IngressChannel {
   ClassSet requested_siblings_ = 0;
   // It has had packets to send ever since an outage.
   bool has_backlog_ = false;
+  // It has given up a packet since the destination expired.
+  bool has_given_up_ = false;
   // Some lost packet lies within the grant.
   bool has_packets_to_resend_ = false;
   // An answer ended a silence while there was no next hop, and nothing has been sent since.

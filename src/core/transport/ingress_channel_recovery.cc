@@ -278,7 +278,7 @@ bool IngressChannel::ResumeRequest() {
 void IngressChannel::HandleRouteChange() {
   const RouteStatus route = router_.GetRouteStatus(destination_.rack);
   // Nothing checks an empty channel, which would miss the time when the route becomes trusted.
-  if (!has_packets() && route != RouteStatus::kNone && give_up_timer_.CanSendToHost()) {
+  if (!has_packets() && route > RouteStatus::kSilent && give_up_timer_.CanSendToHost()) {
     // Its `base` tells the egress ToR what has been given up.
     if (give_up_timer_.state() == State::kExpired) RequestAck();
     return give_up_timer_.Reset(context_.now);
@@ -288,8 +288,8 @@ void IngressChannel::HandleRouteChange() {
 
 void IngressChannel::RecordRoute(RouteStatus route) {
   // The backoff was for a route that did not work.
-  if (route > give_up_timer_.route()) loss_timer_.ResetBackoff();
-  give_up_timer_.RecordRoute(route, context_.now);
+  if (route > std::max(give_up_timer_.route(), RouteStatus::kSilent)) loss_timer_.ResetBackoff();
+  give_up_timer_.RecordRoute(path_.GetRoute(route, context_.now), context_.now);
 }
 
 // If most reports are late, there is no other traffic to protect, and a held packet only takes RAM.
@@ -307,7 +307,7 @@ void IngressChannel::HoldOverduePackets() {
 }
 
 void IngressChannel::CheckDestination() {
-  const State old_state = give_up_timer_.state();
+  has_given_up_ &= give_up_timer_.state() == State::kExpired;
   const RouteStatus route = router_.GetRouteStatus(destination_.rack);
   RecordRoute(route);
   give_up_timer_.CheckDeadlines(context_.now);
@@ -316,26 +316,14 @@ void IngressChannel::CheckDestination() {
   } else {
     HoldOverduePackets();
   }
-  if (give_up_timer_.state() != State::kExpired) return;
-  const LossReason reason = give_up_timer_.GetLossReason(context_.now);
-  const TimePoint cutoff_time = give_up_timer_.GetCutoffTime(context_.now);
-  const uint64_t old_base = GetBase();
-  if (newest_accept_time_ <= cutoff_time) {
-    if (!sent_.empty()) MarkUnsettled();
-    GiveUpSentPackets(reason);
-  }
-  DropWaitingPackets(cutoff_time, reason);
-  DropQueuedPackets(cutoff_time, reason);
-  if (old_state != State::kExpired) {
-    context_.RecordEvent(EventKind::kHoldTimeout,
-                         context_.config.addresses.GetHostIndex(destination_));
-  }
-  // The new `base` lets the egress ToR discard its copies.
-  if (old_state != State::kExpired || GetBase() != old_base) RequestAck();
+  if (give_up_timer_.state() == State::kExpired) GiveUpExpiredPackets();
 }
 
 void IngressChannel::RecordOutage(RouteStatus route) {
   HoldPackets();
+  accounts_.ForEach([&](HostPortIndex port, const Account& /*account*/) {
+    ledger_.RecordStalledDestination(port, destination_);
+  });
   const SwitchLimits& limits = context_.limits;
   has_backlog_ |= static_cast<double>(ledger_.held_size()) >
                   limits.host_rate.GetBytesIn(kMinBacklogPeriods * limits.probe_period);
@@ -376,17 +364,6 @@ void IngressChannel::GiveUpSentPackets(LossReason reason) {
   });
   divided_runs_.reset();
   has_packets_to_resend_ = false;
-}
-
-void IngressChannel::DropQueuedPackets(TimePoint cutoff_time, LossReason reason) {
-  PacketQueue packets = queue_.ExtractPacketsQueuedBy(cutoff_time, drop_budget_);
-  drop_budget_ -= packets.size();
-  if (drop_budget_ == 0) give_up_timer_.ScheduleCheck(context_.now);
-  packets.Drain([&](Packet* packet) {
-    --accounts_[packet->source_port].queued_count;
-    router_.HandleUndeliverablePacket(*packet);
-    Release(packet, context_.counters.dropped[reason]);
-  });
 }
 
 }  // namespace suvi

@@ -117,11 +117,12 @@ void IngressChannel::MarkUnsettled() {
   CommitUnsettledClass(*context_.custody, traffic_class_);
 }
 
-void IngressChannel::DropWaitingPackets(TimePoint cutoff_time, LossReason reason) {
+void IngressChannel::DropWaitingPackets(TimePoint cutoff_time, HostPortSet ports,
+                                        LossReason reason) {
   if (waiting_count_ == 0) return;
   const auto is_expired = [&](const Packet& packet) {
     if (packet.traffic_class != traffic_class_ || packet.queue_time > cutoff_time) return false;
-    return drop_budget_ > 0 && drop_budget_-- > 0;
+    return ports[packet.source_port] && drop_budget_ > 0 && drop_budget_-- > 0;
   };
   class_order_->ExtractWaitingPackets(is_expired).Drain([&](Packet* packet) {
     --waiting_count_;

@@ -11,13 +11,14 @@ void IngressChannel::RestorePacket(Packet* packet, const PacketRecord& record) {
   identity_.target = identity_.advertised = record.target;
   AdmissionLedger::ChargeAccount(accounts_[packet->source_port], *packet);
   AddSentPacket(packet, record.number);
+  newest_accept_time_ = context_.now;
   // The first report shows whether a copy has arrived, and gives no round trip for it.
   packet->send_state = SendState::kUndescribed;
   packet->is_retransmitted = true;
   loss_timer_.RestartProbeTimer();
 }
 
-void Ingress::Restore(bool is_expired) {
+void Ingress::Restore() {
   Custody& custody = *context_.custody;
   // No channel's next sequence is stored. All go on beyond the window of any sent packet, so a
   // channel sends new packets once its old ones are resolved, and its `base` then skips the gap.
@@ -46,14 +47,13 @@ void Ingress::Restore(bool is_expired) {
     const bool has_destination =
         record.destination_rack < addresses.rack_count() &&
         record.destination_port < addresses.GetHostCount(record.destination_rack);
-    if (has_destination && !is_expired) {
+    if (has_destination) {
       RestorePacket(record, slot);
       continue;
     }
     if (record.is_sent()) CommitUnsettledClass(custody, record.traffic_class);
     auto& losses = record.is_sent() ? context_.counters.unconfirmed : context_.counters.dropped;
-    CommitLoss(custody, slot, context_.counters,
-               losses[has_destination ? LossReason::kHoldTimeout : LossReason::kNoSuchHost]);
+    CommitLoss(custody, slot, context_.counters, losses[LossReason::kNoSuchHost]);
     custody.slots().Free(slot);
   }
   std::ranges::fill(unsettled_classes_, custody.header().sequences.unsettled_classes);

@@ -25,6 +25,7 @@ void RackPath::CreateClassPath(TrafficClass traffic_class) {
 }
 
 bool RackPath::RecordRoute(RouteStatus route, Incarnation advertised, TimePoint now) {
+  removal_time_ = route <= RouteStatus::kSilent ? std::min(removal_time_, now) : kNever;
   if (route > std::exchange(route_status, route)) {
     default_path_.request_budget.Reset();
     for (const auto& path : other_paths_) {

@@ -37,7 +37,7 @@ struct RackPath {
   // The bytes at the start of the object that traffic of the default class uses.
   static constexpr size_t GetFootprint() {
     return sizeof(RackPath) - sizeof(other_paths_) - sizeof(request_time_) -
-           sizeof(request_delay_) - 2 * sizeof(void*);
+           sizeof(request_delay_) - sizeof(removal_time_) - 2 * sizeof(void*);
   }
 
   // Creates it at the class's first use.
@@ -73,6 +73,18 @@ struct RackPath {
 
   [[nodiscard]] bool HasCapacity(TimePoint now) const {
     return window.HasCapacity(now, GetLatestDelay().GetTargetRoundTrip());
+  }
+  // Returns `route`, or kNone if the rack has been silent for retention_timeout. Its links took
+  // give_up_timeout of that to be removed.
+  [[nodiscard]] RouteStatus GetRoute(RouteStatus route, TimePoint now) const {
+    const bool is_gone = route == RouteStatus::kSilent &&
+                         removal_time_ <= now - limits_.retention_timeout + limits_.give_up_timeout;
+    return is_gone ? RouteStatus::kNone : route;
+  }
+  // This ToR has not run for `duration`, and so may have missed the rack's return.
+  void HandleStall(Duration duration, TimePoint now) {
+    RequireAnswer(now);
+    if (removal_time_ != kNever) removal_time_ += duration;
   }
   [[nodiscard]] bool is_trusted() const { return route_status == RouteStatus::kTrusted; }
 
@@ -117,6 +129,8 @@ struct RackPath {
   // When PollRequest last returned true, and how long after RequireAnswer it does so next.
   TimePoint request_time_ = TimePoint::min();
   Duration request_delay_{};
+  // Since when the route has been kSilent or kNone, or kNever.
+  TimePoint removal_time_ = kNever;
   const SwitchLimits& limits_;
   PerClass<ReorderWindow::Common>& common_reorder_windows_;
 };

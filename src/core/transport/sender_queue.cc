@@ -60,21 +60,24 @@ bool SenderQueue::HasPacketQueuedBy(TimePoint time) const {
   return packet != nullptr && packet->queue_time <= time;
 }
 
-PacketQueue SenderQueue::ExtractPacketsQueuedBy(TimePoint time, size_t max_count) {
-  PacketQueue packets;
-  while (!short_queue_.empty() && packets.size() < max_count &&
-         short_queue_.front()->queue_time <= time) {
-    packets.PushBack(short_queue_.PopFront());
-  }
-  if (short_queue_.empty() && long_queue_ != nullptr) {
+PacketQueue SenderQueue::ExtractPacketsQueuedBy(TimePoint time, size_t max_count,
+                                                HostPortSet source_ports) {
+  size_t match_count = 0;
+  PacketQueue packets = short_queue_.ExtractIf([&](const Packet& packet) {
+    return packet.queue_time <= time && source_ports[packet.source_port] &&
+           match_count++ < max_count;
+  });
+  if (long_queue_ != nullptr && packets.size() < max_count) {
     ClassifyPackets();
     auto& senders = long_queue_->senders;
     for (size_t count = senders.size(); count > 0 && packets.size() < max_count; --count) {
-      senders.front()->flows.ExtractPacketsQueuedBy(time, max_count, packets);
+      auto& flows = senders.front()->flows;
+      if (!flows.empty() && source_ports[flows.front()->source_port])
+        flows.ExtractPacketsQueuedBy(time, max_count, packets);
       senders.PushBack(senders.PopFront());
     }
     long_queue_->eligible.ExtractIf([](const Sender& sender) { return sender.flows.empty(); });
-    if (size_ == packets.size()) DestroyLongQueue();
+    if (size_ == packets.size() + short_queue_.size()) DestroyLongQueue();
   }
   size_ -= packets.size();
   return packets;

@@ -6,6 +6,8 @@
 
 namespace suvi {
 
+using HostPortSet = std::bitset<kMaxHostsPerRack>;
+
 // The packets that wait for one host: fair across their senders, and across each sender's flows.
 //
 // Each sender has a token bucket, and packets leave round-robin among senders that have credit.
@@ -63,7 +65,8 @@ class SenderQueue {
 
   // As in FairQueue. The packets that remain cost no time. Extraction takes no credit.
   [[nodiscard]] bool HasPacketQueuedBy(TimePoint time) const;
-  PacketQueue ExtractPacketsQueuedBy(TimePoint time, size_t max_count);
+  PacketQueue ExtractPacketsQueuedBy(TimePoint time, size_t max_count,
+                                     HostPortSet source_ports = ~HostPortSet());
 
   // For prefetching: the packet that Pop most likely returns next, or null.
   [[nodiscard]] const Packet* PredictNextPacket() const {

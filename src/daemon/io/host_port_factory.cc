@@ -25,14 +25,6 @@ std::optional<TapRecord> ReadAnyTapRecord(HostIndex host) {
 
 }  // namespace
 
-bool HasTapRecords(const SwitchConfig& config) {
-  for (size_t port = 0; port < config.host_ports.size(); ++port) {
-    const HostLocation host{config.id, static_cast<HostPortIndex>(port)};
-    if (ReadAnyTapRecord(config.addresses.GetHostIndex(host))) return true;
-  }
-  return false;
-}
-
 void CountFramesOfMissingDevice(const SwitchConfig& config, const PortStorage& storage,
                                 HostIoState& state) {
   const std::optional<TapRecord> record =

@@ -16,9 +16,6 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
                                          FlowFilter can_accept_flow, bool is_start,
                                          HostIoState inherited_state, RunPolicy run_policy = {});
 
-// Whether OpenHostPort may open a TAP port for the switch.
-bool HasTapRecords(const SwitchConfig& config);
-
 // Counts the frames of a TAP device that has disappeared or been replaced while the ToR was dead,
 // and then clears a recovered `state` of it. Call it at the start of a process, before
 // OpenHostPort.

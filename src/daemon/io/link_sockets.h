@@ -75,6 +75,9 @@ class LinkSockets {
   // `is_link_up` confirms the next hop's ARP entry. Otherwise the kernel's periodic check can fall
   // into an outage, and its retries, one a second, then lengthen that outage.
   void SendDatagrams(PortIndex port, const DatagramBatch& batch, bool is_link_up = false);
+  // Whether the kernel refuses an empty datagram for the neighbor, because no process has its
+  // socket. Between machines that answer has a rate limit, so the result is then always false.
+  [[nodiscard]] bool IsNeighborGone(PortIndex port) const;
 
   // One other thread may use these three, and never waits for the calls above. They count nothing.
   [[nodiscard]] const FileDescriptor& heartbeat_socket() const { return heartbeat_socket_; }

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "core/runtime/switch_limits.h"
 #include "lab/campaign/violation.h"
 
 namespace suvi {
@@ -13,6 +14,17 @@ std::string DescribeEvent(const LossEvent& event, TimePoint time_zero) {
   return fmt::format("{} {} as {} at {:.6f} s", event.packet_count,
                      event.is_dropped ? "dropped" : "unconfirmed", GetName(event.reason),
                      ToSeconds(event.time - time_zero));
+}
+
+std::bitset<kMaxHostsPerRack> FindFullPorts(const SimulatedSwitch& process,
+                                            std::span<const uint64_t> released_counts) {
+  const SwitchLimits limits(process.config());
+  std::bitset<kMaxHostsPerRack> ports;
+  for (size_t port = 0; port < process.config().host_ports.size(); ++port) {
+    const uint64_t accepted = process.shared_state().counters().host_ports[port].accepted.Get();
+    ports[port] = (accepted - released_counts[port]) * limits.host_mtu >= limits.hold_buffer_size;
+  }
+  return ports;
 }
 
 // Matches one ingress ToR's missing packets to its events by augmenting paths (Kuhn's algorithm).
@@ -42,8 +54,9 @@ class LossMatching {
         next_receipt_times[entry.flow] = entry.receipt_time;
         receipt_times[flow.destination].push_back(entry.receipt_time);
       } else {
-        unassigned_packets_.push_back(
-            {entry.packet.id, flow.destination, entry.send_time, next_receipt_times[entry.flow]});
+        unassigned_packets_.push_back({entry.packet.id, GetHostLocation(topology, flow.source).port,
+                                       flow.destination, entry.send_time,
+                                       next_receipt_times[entry.flow]});
       }
     }
     std::ranges::reverse(unassigned_packets_);
@@ -56,7 +69,7 @@ class LossMatching {
   void CheckLosses() {
     for (const LossEvent& event : events_) {
       RequireExemption(event, std::ranges::any_of(first_send_times_, [&](const auto& entry) {
-                         return IsExempt(event, entry.first, entry.second);
+                         return IsExempt(event, entry.first, entry.second, event.full_ports.any());
                        }));
     }
     AssignPackets(/*is_dropped_only=*/true);
@@ -75,6 +88,7 @@ class LossMatching {
  private:
   struct MissingPacket {
     uint32_t id;
+    HostPortIndex source_port;
     HostIndex destination;
     TimePoint send_time;
     // Of the next packet of its flow that arrived, which must follow the event; or kNever.
@@ -90,10 +104,11 @@ class LossMatching {
     return assigned_packets_[index].size() == events_[index].packet_count;
   }
 
-  [[nodiscard]] bool IsExempt(const LossEvent& event, HostIndex destination,
-                              TimePoint send_time) const {
+  [[nodiscard]] bool IsExempt(const LossEvent& event, HostIndex destination, TimePoint send_time,
+                              bool is_buffer_full) const {
     return std::ranges::any_of(exemptions_.at(destination), [&](const Exemption& exemption) {
-      return exemption.CoversLoss(event.reason, send_time - time_zero_, event.time - time_zero_);
+      return exemption.CoversLoss(event.reason, send_time - time_zero_, event.time - time_zero_,
+                                  is_buffer_full);
     });
   }
 
@@ -115,7 +130,8 @@ class LossMatching {
       const LossEvent& event = events_[index];
       if (is_visited_[index] || (is_dropped_only && !event.is_dropped) ||
           event.time > packet.next_receipt_time ||
-          !IsExempt(event, packet.destination, packet.send_time)) {
+          !IsExempt(event, packet.destination, packet.send_time,
+                    event.full_ports[packet.source_port])) {
         continue;
       }
       if (!IsFull(index)) {
@@ -160,8 +176,13 @@ void LossLog::RecordLosses(const SimulatedSwitch& process, TimePoint now) {
       const uint64_t total = (is_dropped ? counters.dropped : counters.unconfirmed)[reason].Get();
       uint64_t& logged_total = log.totals[index][is_dropped ? 1 : 0];
       if (total <= logged_total) continue;
-      log.events.push_back({now, reason, is_dropped, total - std::exchange(logged_total, total)});
+      log.events.push_back({now, reason, is_dropped, total - std::exchange(logged_total, total),
+                            FindFullPorts(process, log.released_counts)});
     }
+  }
+  for (size_t port = 0; port < process.config().host_ports.size(); ++port) {
+    const HostPortCounters& port_counters = counters.host_ports[port];
+    log.released_counts[port] = port_counters.accepted.Get() - port_counters.GetInCustody();
   }
 }
 

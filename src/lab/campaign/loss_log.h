@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,9 @@ struct LossEvent {
   // True for `dropped`, whose packets cannot have arrived; false for `unconfirmed`.
   bool is_dropped = false;
   uint64_t packet_count = 0;
+  // The ports with so many packets in custody during that batch that full-sized ones would fill
+  // their hold buffers.
+  std::bitset<kMaxHostsPerRack> full_ports;
 };
 
 // When each ToR gave packets up. The counters do not say which, so the check searches for an
@@ -44,6 +48,8 @@ class LossLog {
     std::vector<LossEvent> events;  // In order of time.
     // By index in kExceptions, and by LossEvent::is_dropped.
     std::array<std::array<uint64_t, 2>, kExceptions.size()> totals{};
+    // By host port: the packets that had left custody before the current batch.
+    std::array<uint64_t, kMaxHostsPerRack> released_counts{};
   };
 
   std::vector<RackLog> racks_;

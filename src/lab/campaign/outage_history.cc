@@ -1,7 +1,9 @@
 #include "lab/campaign/outage_history.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "core/runtime/switch_limits.h"
 #include "lab/campaign/distances.h"
 #include "lab/campaign/violation.h"
 
@@ -121,12 +123,13 @@ OutageHistory::Intervals OutageHistory::ListHostOutages(HostIndex host) const {
   return outages;
 }
 
-OutageHistory::Intervals OutageHistory::ListSwitchOutages(SwitchId id) const {
+OutageHistory::Intervals OutageHistory::ListSwitchOutages(SwitchId id, bool includes_pauses) const {
   Intervals outages;
   std::optional<Duration> begin;
   bool is_dead = false;
   for (const Fault& fault : scenario_.faults) {
-    if (fault.is_link_fault() || fault.target != id || (is_dead && !IsCrash(fault))) continue;
+    if (fault.is_link_fault() || fault.target != id) continue;
+    if ((is_dead || !includes_pauses) && !IsCrash(fault)) continue;
     is_dead = fault.action == FaultAction::kKill;
     begin = begin.value_or(fault.time);
     if (is_dead || fault.action == FaultAction::kPause) continue;
@@ -136,13 +139,8 @@ OutageHistory::Intervals OutageHistory::ListSwitchOutages(SwitchId id) const {
   return outages;
 }
 
-OutageHistory::Intervals OutageHistory::ListLinkOutages(size_t link) const {
-  const std::array<SwitchId, 2> ends = topology_.links[link].switches;
-  Intervals outages = ListSilences(link);
-  for (Interval& silence : outages) silence.end = GetRecoveryTime(silence.end);
-  for (const SwitchId id : ends) {
-    std::ranges::copy(ListSwitchOutages(id), std::back_inserter(outages));
-  }
+OutageHistory::Intervals OutageHistory::ListCuts(size_t link) const {
+  Intervals outages;
   std::optional<Duration> begin;
   for (const Fault& fault : scenario_.faults) {
     if (!fault.is_link_fault() || fault.action > FaultAction::kHeal ||
@@ -157,6 +155,41 @@ OutageHistory::Intervals OutageHistory::ListLinkOutages(size_t link) const {
   return outages;
 }
 
+OutageHistory::Intervals OutageHistory::ListLinkOutages(size_t link) const {
+  Intervals outages = ListSilences(link);
+  for (Interval& silence : outages) silence.end = GetRecoveryTime(silence.end);
+  for (const SwitchId id : topology_.links[link].switches) {
+    std::ranges::copy(ListSwitchOutages(id), std::back_inserter(outages));
+  }
+  std::ranges::copy(ListCuts(link), std::back_inserter(outages));
+  return outages;
+}
+
+OutageHistory::Intervals OutageHistory::ListLinkClosures(size_t link,
+                                                         const Intervals& interruptions) const {
+  const Duration hold_timeout = topology_.settings.hold_timeout;
+  Intervals outages = ListCuts(link);
+  for (const SwitchId id : topology_.links[link].switches) {
+    std::ranges::copy(ListSwitchOutages(id, /*includes_pauses=*/false),
+                      std::back_inserter(outages));
+  }
+  // A repair that lets no datagram through, and ends between two checks of the port, is unknown.
+  const Intervals silences = MergeIntervals(ListSilences(link));
+  outages = MergeIntervals(std::move(outages));
+  for (size_t index = 1; index < outages.size(); ++index) {
+    const auto covers_gap = [&](const Interval& silence) {
+      return silence.begin <= outages[index - 1].end && outages[index].begin <= silence.end;
+    };
+    if (std::ranges::any_of(silences, covers_gap)) outages[index - 1].end = outages[index].begin;
+  }
+  Intervals closures;
+  for (const Interval& outage : MergeIntervals(std::move(outages))) {
+    if (outage.end - outage.begin < hold_timeout) continue;
+    closures.push_back({outage.begin + hold_timeout, GetNewsTime(outage.end, interruptions)});
+  }
+  return closures;
+}
+
 OutageHistory::Intervals OutageHistory::ListLinkInterruptions(size_t link) const {
   Intervals intervals =
       ListGaps(link, &Arrival::read_time, kDeadIntervalPeriods * fabric_.probe_period());
@@ -166,11 +199,11 @@ OutageHistory::Intervals OutageHistory::ListLinkInterruptions(size_t link) const
 
 OutageHistory::Intervals OutageHistory::ListPartitions(
     RackId source, RackId destination,
-    Intervals (OutageHistory::*list_intervals)(size_t) const) const {
+    const std::function<Intervals(size_t link)>& list_intervals) const {
   std::vector<Intervals> outages;
   std::vector<Duration> times;
   for (size_t link = 0; link < topology_.links.size(); ++link) {
-    for (const Interval& outage : outages.emplace_back((this->*list_intervals)(link))) {
+    for (const Interval& outage : outages.emplace_back(list_intervals(link))) {
       times.insert(times.end(), {outage.begin, outage.end});
     }
   }
@@ -226,8 +259,7 @@ std::vector<Exemption> OutageHistory::ListCrashExemptions(RackId source, RackId 
                                                           const Intervals& interruptions) const {
   std::vector<Exemption> exemptions;
   for (const Fault& fault : scenario_.faults) {
-    if (!IsCrash(fault) || fault.action == FaultAction::kKill) continue;
-    const bool is_wipe = fault.action == FaultAction::kWipe;
+    if (fault.action != FaultAction::kWipe) continue;
     const auto get_last_time = [&](const std::vector<TimePoint>& times) {
       return GetLastTimeBefore(times, time_zero_ + fault.time) - time_zero_;
     };
@@ -235,12 +267,9 @@ std::vector<Exemption> OutageHistory::ListCrashExemptions(RackId source, RackId 
       // A start that is killed leaves the counting to the next.
       const Duration start_time =
           *std::ranges::lower_bound(batch_times_[source], time_zero_ + fault.time) - time_zero_;
-      if (is_wipe) exemptions.push_back({LossReason::kIngressCrash, fault.time, start_time});
-      if (fault.time - get_last_time(batch_times_[source]) >= topology_.settings.hold_timeout) {
-        exemptions.push_back({LossReason::kHoldTimeout, fault.time, fault.time});
-      }
+      exemptions.push_back({LossReason::kIngressCrash, fault.time, start_time});
     }
-    if (fault.target != destination || destination == source || !is_wipe) continue;
+    if (fault.target != destination || destination == source) continue;
     const Duration death_time = std::max(get_last_time(batch_times_[destination]),
                                          get_last_time(killed_batch_times_[destination]));
     exemptions.push_back(
@@ -256,7 +285,7 @@ std::vector<Exemption> OutageHistory::ListTimeoutExemptions(RackId source, HostI
   const Duration hold_timeout = topology_.settings.hold_timeout;
   std::vector<Exemption> exemptions;
   Intervals outages = ListPartitions(source, GetHostLocation(topology_, destination).rack,
-                                     &OutageHistory::ListLinkOutages);
+                                     std::bind_front(&OutageHistory::ListLinkOutages, this));
   for (const Interval& partition : outages) {
     if (partition.end - partition.begin < hold_timeout) continue;
     exemptions.push_back({LossReason::kHoldTimeout, partition.begin + hold_timeout,
@@ -272,6 +301,28 @@ std::vector<Exemption> OutageHistory::ListTimeoutExemptions(RackId source, HostI
       if (outage.end < expiry_time || outage.end > merged.end) continue;
       exemptions.push_back({LossReason::kHoldTimeout, expiry_time, Duration::max(), outage.end});
     }
+  }
+  return exemptions;
+}
+
+std::vector<Exemption> OutageHistory::ListGoneExemptions(RackId source, HostIndex destination,
+                                                         const Intervals& interruptions) const {
+  const Duration hold_timeout = topology_.settings.hold_timeout;
+  const RackId rack = GetHostLocation(topology_, destination).rack;
+  std::vector<Exemption> exemptions;
+  const auto list_closures = [&](size_t link) { return ListLinkClosures(link, interruptions); };
+  for (const Interval& partition : ListPartitions(source, rack, list_closures)) {
+    exemptions.push_back({LossReason::kHoldTimeout, partition.begin, partition.end});
+  }
+  Intervals absences;
+  for (const HostOutage& outage : scenario_.outages) {
+    if (outage.host == destination && outage.is_disconnected)
+      absences.push_back({outage.begin, outage.end});
+  }
+  for (const Interval& absence : MergeIntervals(std::move(absences))) {
+    if (absence.end - absence.begin < hold_timeout) continue;
+    exemptions.push_back({LossReason::kHostDisconnected, absence.begin + hold_timeout,
+                          Duration::max(), absence.end});
   }
   return exemptions;
 }
@@ -319,15 +370,15 @@ std::vector<Exemption> OutageHistory::ListExemptions(
   const RackId rack = GetHostLocation(topology_, destination).rack;
   const Intervals interruptions =
       rack == source ? ListSwitchOutages(rack)
-                     : ListPartitions(source, rack, &OutageHistory::ListLinkInterruptions);
+                     : ListPartitions(source, rack,
+                                      std::bind_front(&OutageHistory::ListLinkInterruptions, this));
   Intervals disconnections;
   for (const HostOutage& outage : scenario_.outages) {
     if (outage.host != destination || !outage.is_disconnected) continue;
     disconnections.push_back({outage.begin, GetNewsTime(outage.end, interruptions)});
   }
-  std::vector<Exemption> exemptions = ListCrashExemptions(source, rack, interruptions);
-  std::ranges::copy(ListAbsenceExemptions(destination, receipt_times, interruptions),
-                    std::back_inserter(exemptions));
+  std::vector<Exemption> exemptions =
+      ListAbsenceExemptions(destination, receipt_times, interruptions);
   for (const Exemption& exemption : ListTimeoutExemptions(source, destination, interruptions)) {
     exemptions.push_back(exemption);
     // A disconnection alone exempts nothing. It only changes the reason of a timeout.
@@ -337,6 +388,19 @@ std::vector<Exemption> OutageHistory::ListExemptions(
                             std::min(exemption.last_send_time, interval.end)});
     }
   }
+  const Duration extra_time = (kRetentionHoldTimeouts - 1) * topology_.settings.hold_timeout;
+  for (Exemption exemption : std::exchange(exemptions, {})) {
+    exemptions.push_back(exemption);
+    exemptions.back().needs_full_buffer = true;
+    exemption.begin += extra_time;
+    // The end of a host's outage limits only the packets.
+    if (exemption.begin - topology_.settings.hold_timeout <= exemption.last_send_time)
+      exemptions.push_back(exemption);
+  }
+  std::ranges::copy(ListCrashExemptions(source, rack, interruptions),
+                    std::back_inserter(exemptions));
+  std::ranges::copy(ListGoneExemptions(source, destination, interruptions),
+                    std::back_inserter(exemptions));
   return exemptions;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "lab/campaign/scenario.h"
@@ -10,16 +11,19 @@ namespace suvi {
 // Allows an ingress ToR to give a packet up under `reason` from `begin` to `end`, if its host sent
 // it by `last_send_time`. Times count from the scenario's time zero.
 struct Exemption {
-  [[nodiscard]] bool CoversLoss(LossReason loss_reason, Duration send_time,
-                                Duration loss_time) const {
+  [[nodiscard]] bool CoversLoss(LossReason loss_reason, Duration send_time, Duration loss_time,
+                                bool is_buffer_full = false) const {
     return loss_reason == reason && begin <= loss_time && loss_time <= end &&
-           send_time <= std::min(loss_time, last_send_time);
+           send_time <= std::min(loss_time, last_send_time) &&
+           (is_buffer_full || !needs_full_buffer);
   }
 
   LossReason reason{};
   Duration begin{};
   Duration end{};
   Duration last_send_time = Duration::max();
+  // The destination may only be slow, so the hold buffer of the packet's port must be full.
+  bool needs_full_buffer = false;
 };
 
 // When links and hosts were out of service, from the scenario and from the datagrams that really
@@ -73,20 +77,28 @@ class OutageHistory {
                                    Duration min_duration) const;
   [[nodiscard]] Intervals ListSilences(size_t link) const;
   [[nodiscard]] Intervals ListHostOutages(HostIndex host) const;
-  [[nodiscard]] Intervals ListSwitchOutages(SwitchId id) const;
+  [[nodiscard]] Intervals ListSwitchOutages(SwitchId id, bool includes_pauses = true) const;
+  [[nodiscard]] Intervals ListCuts(size_t link) const;
   [[nodiscard]] Intervals ListLinkOutages(size_t link) const;
   // Those outages, and the gaps after which the link is down.
   [[nodiscard]] Intervals ListLinkInterruptions(size_t link) const;
+  // From when the link has been cut, or had a dead end, for hold_timeout, until its repair is
+  // known.
+  [[nodiscard]] Intervals ListLinkClosures(size_t link, const Intervals& interruptions) const;
   // The sorted intervals in which each path between the racks has a link that `list_intervals`
   // excludes.
-  [[nodiscard]] Intervals ListPartitions(RackId source, RackId destination,
-                                         Intervals (OutageHistory::*list_intervals)(size_t)
-                                             const) const;
+  [[nodiscard]] Intervals ListPartitions(
+      RackId source, RackId destination,
+      const std::function<Intervals(size_t link)>& list_intervals) const;
   [[nodiscard]] std::vector<Exemption> ListCrashExemptions(RackId source, RackId destination,
                                                            const Intervals& interruptions) const;
   // All have the reason kHoldTimeout.
   [[nodiscard]] std::vector<Exemption> ListTimeoutExemptions(RackId source, HostIndex destination,
                                                              const Intervals& interruptions) const;
+  // For a rack behind closed links, and for a host without any connection. The others need a full
+  // buffer, or kRetentionHoldTimeouts times as long.
+  [[nodiscard]] std::vector<Exemption> ListGoneExemptions(RackId source, HostIndex destination,
+                                                          const Intervals& interruptions) const;
   // For a host that connects only briefly between disconnections, and receives nothing.
   [[nodiscard]] std::vector<Exemption> ListAbsenceExemptions(
       HostIndex destination, std::span<const TimePoint> receipt_times,

@@ -283,6 +283,40 @@ void AddCrashes(Choices& choices, Scenario& scenario) {
   std::ranges::stable_sort(scenario.faults, {}, &Fault::time);
 }
 
+// Most of these scenarios have no other fault and the default hold buffer, so that nothing exempts
+// a loss.
+void AddStarvation(Choices& choices, Scenario& scenario) {
+  Settings& settings = scenario.topology.settings;
+  settings.hold_timeout = kPeriod * choices.Pick({15, 15, 40});
+  if (choices.DrawChance(0.7)) {
+    settings.hold_buffer.reset();
+    scenario.faults.clear();
+    scenario.outages.clear();
+  }
+  scenario.duration = std::max(scenario.duration, 6 * settings.hold_timeout);
+  const auto draw_interval = [&] {
+    const Duration begin = choices.DrawUniform(scenario.duration);
+    const Duration end = begin + choices.DrawUniform(5 * settings.hold_timeout);
+    return std::pair(begin, std::min(end, scenario.duration));
+  };
+  for (int count = choices.Pick({1, 3, 8}); count > 0; --count) {
+    const auto [begin, end] = draw_interval();
+    // Switches that share a core starve together.
+    for (int group_size = choices.Pick({1, 1, 3}); group_size > 0; --group_size) {
+      const SwitchId target = choices.DrawBelow(scenario.topology.switches.size());
+      scenario.faults.push_back({begin, FaultAction::kPause, target});
+      scenario.faults.push_back({end, FaultAction::kResume, target});
+    }
+  }
+  for (int count = choices.Pick({0, 1, 4}); count > 0; --count) {
+    const auto [begin, end] = draw_interval();
+    scenario.outages.push_back(
+        {static_cast<HostIndex>(choices.DrawBelow(scenario.topology.addresses.host_count())), begin,
+         end});
+  }
+  std::ranges::stable_sort(scenario.faults, {}, &Fault::time);
+}
+
 std::string FormatImpairments(const Scenario& scenario) {
   const DatagramImpairments& impairments = scenario.impairments;
   return fmt::format(
@@ -360,6 +394,8 @@ Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
   scenario.has_overload_check = variant == ScenarioVariant::kOverload;
   if (variant == ScenarioVariant::kSlowChecks) scenario.slow_check_count = 3;
   if (has_short_hold) scenario.topology.settings.hold_timeout = kPeriod * choices.Pick({15, 40});
+  const bool has_starvation = variant == ScenarioVariant::kStarvation;
+  if (has_starvation) AddStarvation(choices, scenario);
   scenario.model.heartbeats_preempt = variant == ScenarioVariant::kLateBatches;
   if (choices.DrawChance(0.25) || has_short_hold || scenario.model.heartbeats_preempt) {
     scenario.model.duty_cycles = GenerateDutyCycles(choices, scenario.topology.switches.size());
@@ -370,7 +406,8 @@ Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
     scenario.impairments.lost_report_class =
         static_cast<ReportClass>(choices.DrawBelow(kEnumNames<ReportClass>.size()));
   }
-  if (choices.DrawChance(0.1) && !has_short_hold && !has_stale_state) AddWraps(choices, scenario);
+  if (choices.DrawChance(0.1) && !has_short_hold && !has_stale_state && !has_starvation)
+    AddWraps(choices, scenario);
   if (choices.DrawChance(0.3)) AddHandovers(choices, scenario);
   scenario.has_topology_changes = choices.DrawChance(0.2) || variant == ScenarioVariant::kApply;
   if (choices.DrawChance(0.25) || variant == ScenarioVariant::kCrashes) {

@@ -104,11 +104,13 @@ enum class ScenarioVariant : uint8_t {
   // The same, but hosts repeat their packets' headers, and the ToRs make runs of them, however slow
   // the links are. Every fourth seed has IPv6.
   kRuns,
+  // Switches and hosts get no CPU time for up to five times hold_timeout, beside crashes.
+  kStarvation,
 };
 template <>
 inline constexpr auto kEnumNames<ScenarioVariant> = std::to_array<std::string_view>(
     {"default", "short-hold", "slow-checks", "apply", "crashes", "stale-state", "overload",
-     "late-batches", "moves", "ipv6", "runs"});
+     "late-batches", "moves", "ipv6", "runs", "starvation"});
 
 struct Scenario {
   uint64_t seed = 0;

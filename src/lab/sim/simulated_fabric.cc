@@ -61,6 +61,8 @@ SimulatedFabric::SimulatedFabric(Topology topology, MachineModel model, uint64_t
     config.is_driver_ideal = model_.is_ideal;
     // Without batches, each of the start's floods would cause a path search at every switch.
     switches_.emplace_back(std::move(config), model_, random()).SetProbesDeferred(model_.is_ideal);
+    switches_.back().SetProcessTable(
+        [this](SwitchId id) { return switches_[id].state() == ProcessState::kDead; });
   }
   // Processes start over one period, so that their probe timers have different phases.
   const Duration phase_step =

@@ -46,6 +46,9 @@ class SimulatedSwitch : private SwitchOutput {
   // The process starts dead. `model` must outlive it, and may change.
   SimulatedSwitch(SwitchConfig config, const MachineModel& model, uint64_t seed);
 
+  // `is_dead` stands for the kernel, which knows whether a switch of its machine has a process.
+  void SetProcessTable(std::function<bool(SwitchId)> is_dead) { is_dead_ = std::move(is_dead); }
+
   [[nodiscard]] const SwitchConfig& config() const { return config_; }
   [[nodiscard]] SharedState shared_state() const { return shared_state_; }
   [[nodiscard]] ProcessState state() const { return state_; }
@@ -134,6 +137,9 @@ class SimulatedSwitch : private SwitchOutput {
   };
 
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
+  [[nodiscard]] bool IsNeighborGone(PortIndex port) override {
+    return !config_.IsRemote(port) && is_dead_ && is_dead_(config_.ports[port].neighbor);
+  }
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
   [[nodiscard]] bool IsCapturing() const override { return model_.cpu || defers_probes_; }
   void CaptureRecord(PortIndex port, bool is_outgoing, Bytes record) override;
@@ -164,6 +170,7 @@ class SimulatedSwitch : private SwitchOutput {
 
   SwitchConfig config_;
   const MachineModel& model_;
+  std::function<bool(SwitchId)> is_dead_;
   Random random_;
   MemoryMap memory_;
   SharedState shared_state_;

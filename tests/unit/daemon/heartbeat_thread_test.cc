@@ -22,7 +22,7 @@ SwitchConfig MakeConfig(SwitchId id) {
 struct RecoveringSwitch {
   explicit RecoveringSwitch(SwitchId id) : config(MakeConfig(id)) {
     state.counters().start_count.Add();
-    thread.emplace(config, state, sockets, id, RecoveryClock(config, state, false));
+    thread.emplace(config, state, sockets, id);
   }
 
   const SwitchConfig config;

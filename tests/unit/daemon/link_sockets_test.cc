@@ -385,6 +385,17 @@ void ExpectOneBatchReadsAllEarlierDatagrams(LinkSockets::UnixClock clock) {
   EXPECT_EQ(received_count, kDatagramCount);
 }
 
+TEST(LinkSocketsTest, NeighborIsGoneOnlyWithoutASocket) {
+  const TestSwitch local(0, 1, /*use_offload=*/true);
+  {
+    TestSwitch neighbor(1, 0, /*use_offload=*/true);
+    EXPECT_FALSE(local.links.IsNeighborGone(0));
+    EXPECT_TRUE(neighbor.Receive().empty());
+    EXPECT_EQ(neighbor.ignored.GetTotal(), 0);
+  }
+  EXPECT_TRUE(local.links.IsNeighborGone(0));
+}
+
 TEST(LinkSocketsTest, ReadsAllDatagramsAfterAStepOfTheWallClock) {
   ExpectOneBatchReadsAllEarlierDatagrams([] { return GetUnixTime() - std::chrono::minutes(1); });
   ExpectOneBatchReadsAllEarlierDatagrams([] { return GetUnixTime() + std::chrono::minutes(1); });

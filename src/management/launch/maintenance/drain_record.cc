@@ -118,7 +118,7 @@ bool RecordLinkDrains(const Fabric& fabric, const FabricView& view,
       for (const SwitchId id : link.switches) {
         if (!fabric.IsLocal(id)) continue;
         if (flooded.contains(id) && fabric.GetProcessStatus(id).state == SwitchState::kRunning) {
-          is_recorded &= view[id].flooded_grades[link.GetPort(id)] > LinkGrade::kRemoved;
+          is_recorded &= view[id].flooded_grades[link.GetPort(id)] > LinkGrade::kClosed;
         } else {
           silent_ids.insert(id);
         }

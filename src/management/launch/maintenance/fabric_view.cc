@@ -12,7 +12,7 @@ namespace {
 Condition ConvertGrade(LinkGrade grade) {
   if (grade < LinkGrade::kLossy) return Condition::kWorking;
   if (grade == LinkGrade::kLossy) return Condition::kLossy;
-  return grade > LinkGrade::kRemoved ? Condition::kDrained : Condition::kFailed;
+  return grade > LinkGrade::kClosed ? Condition::kDrained : Condition::kFailed;
 }
 
 // Only a few neighbors of a dead switch may report their links to it, and it

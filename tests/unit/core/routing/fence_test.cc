@@ -153,7 +153,7 @@ TEST_F(DuplicateTorTest, MoveToAMachineThatHasYetToStartRemovesTheSwitchsLinks) 
   const FabricMap::Node& tor = GetMap(10).nodes()[0];
   EXPECT_EQ(tor.placement, (Placement{5, 2}));
   ASSERT_EQ(tor.edges.size(), 2);
-  for (const FabricMap::Edge& edge : tor.edges) EXPECT_EQ(edge.own_grade, LinkGrade::kRemoved);
+  for (const FabricMap::Edge& edge : tor.edges) EXPECT_EQ(edge.own_grade, LinkGrade::kClosed);
 }
 
 TEST_F(DuplicateTorTest, SlowInstanceKeepsTheOtherContested) {

@@ -197,6 +197,11 @@ TEST_F(RouteTableTest, RackIsCutOffOnlyByRemovedLinksInACompleteMap) {
   EXPECT_EQ(restarted.table.GetStatus(kRack), RouteStatus::kSuspect);
   links_.fill({.grade = LinkGrade::kRemoved, .rate = kHealthyLink.rate});
   EXPECT_EQ(ComputeHopBits(), 0);
+  for (const PortIndex port : {0, 1, 2, 3}) {
+    EXPECT_EQ(table().GetStatus(kRack), RouteStatus::kSilent);
+    links_[port].grade = LinkGrade::kClosed;
+    EXPECT_EQ(ComputeHopBits(), 0);
+  }
   EXPECT_EQ(table().GetStatus(kRack), RouteStatus::kNone);
 }
 

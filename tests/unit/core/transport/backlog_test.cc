@@ -107,8 +107,13 @@ TEST_F(OutageBacklogTest, HostThatConnectsButTakesNothingLosesOnlyPacketsOlderTh
     egress_.egress.SendAcks();
     return std::exchange(egress_.router.last_record, {});
   };
-  egress_.is_host_blocked = true;
+  egress_.egress.SetHostConnected(1, true);
   for (int cycle = 0; cycle < 8; ++cycle) {
+    // The port has another flow.
+    egress_.is_host_blocked = false;
+    tor_.Receive(
+        egress_.Receive(tor_.SendPacket(kMinIpv4HeaderSize, 0, /*destination_port=*/1), 1));
+    egress_.is_host_blocked = true;
     egress_.egress.SetHostConnected(0, true);
     egress_.egress.SetHostBlocked(0, false);
     tor_.RunFor(10 * tor_.limits.probe_period, answer_without_writing);
@@ -130,7 +135,7 @@ TEST(BacklogTest, BacklogOfLargerBuffersDoesNotPauseItsPort) {
     SwitchContext context(config, *counters, 1, &memory);
     RecordingRouter router(context);
     Ingress ingress(context, router);
-    ingress.Restore(/*is_expired=*/false);
+    ingress.Restore();
     for (size_t index = 0; index < packet_count; ++index) {
       ASSERT_TRUE(ingress.ledger().HasCapacity(0)) << index << " of " << packet_count;
       ingress.AcceptPacket(0, IpPacket::Parse(packet).value(), /*flow_hash=*/1, {1, 0});

@@ -54,10 +54,10 @@ class ClassTest : public testing::Test {
     egress().Restore({});
     egress().SetHostConnected(0, true);
   }
-  void RestartIngress(bool is_expired = false) {
+  void RestartIngress() {
     source_.Start(++seed_, now_);
     SetRoute(true);
-    if (source_.process->context.custody->is_recovered()) ingress().Restore(is_expired);
+    if (source_.process->context.custody->is_recovered()) ingress().Restore();
   }
   void SetReverseRoute(bool is_up = true) {
     destination_.process->router.advertised = is_up ? source_.process->context.incarnation : 0;

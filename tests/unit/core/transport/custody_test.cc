@@ -156,7 +156,13 @@ TEST_F(CustodyTest, FullMemoryStopsAcceptanceButNotDeliveryAndUnusedChunksAreRet
   memory_.chunk_limit = 6;
   for (int period = 0; period < 2; ++period) tor_->custody.ReleaseUnusedMemory();
   EXPECT_TRUE(tor_->custody.HasPacketSlot());
-  tor_->ingress.Restore(/*is_expired=*/true);
+  tor_->ingress.Restore();
+  // The destination is gone.
+  tor_->router.advertised = 0;
+  while (counters_->GetInCustody() > 0) {
+    tor_->context.now += tor_->context.limits.give_up_timeout;
+    tor_->ingress.Poll();
+  }
   for (int interval = 0; interval < 2; ++interval) tor_->custody.slots().EndUsageInterval();
   tor_->custody.ReleaseUnusedMemory();
   EXPECT_EQ(memory_.chunks.size(), 3);

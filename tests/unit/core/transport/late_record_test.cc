@@ -106,7 +106,7 @@ TEST(BaseTest, QueuedCopyThatAnEarlierIngressGaveUpIsNotDeliveredAfterATakeover)
   egress.is_host_blocked = true;
   IngressTor old_ingress(2, egress);
   old_ingress.Receive(egress.Receive(old_ingress.SendPacket()));
-  old_ingress.RunFor(2 * old_ingress.limits.give_up_timeout, egress);
+  old_ingress.RunFor(2 * old_ingress.limits.retention_timeout, egress);
   ASSERT_EQ(old_ingress.GetLostCount(), 1);
   IngressTor ingress(3, egress);
   ingress.SendPacket();

@@ -25,7 +25,7 @@ int FindPortAfterMove(bool is_transmitted) {
     RecordingRouter router(context);
     router.advertised = is_transmitted ? 7 : 0;
     Ingress ingress(context, router);
-    ingress.Restore(/*is_expired=*/false);
+    ingress.Restore();
     if (port == 0) AcceptPacket(ingress, 0);
     ingress.Poll();
     ingress.ForEachChannel(
@@ -53,7 +53,7 @@ size_t CountPacketsAtNewOwner(bool is_former_host_connected) {
     RecordingRouter router(context);
     router.advertised = egress.context.incarnation;
     Ingress ingress(context, router);
-    ingress.Restore(/*is_expired=*/false);
+    ingress.Restore();
     if (port == 0) AcceptPacket(ingress, 0);
     for (int period = 0; period < (port == 0 ? 1 : 100); ++period) {
       ingress.Poll();

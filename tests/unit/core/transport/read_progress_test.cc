@@ -11,7 +11,7 @@ TEST(ReadProgressTest, ExpiredHostGetsPacketsSentBeforeItsFirstReadIsNoticed) {
   const Duration hold_timeout = ingress.context.config.settings.hold_timeout;
   egress.is_host_blocked = true;
   ingress.SendPacket();
-  ingress.RunFor(2 * hold_timeout, egress);
+  ingress.RunFor(ingress.limits.retention_timeout + hold_timeout, egress);
   ASSERT_EQ(ingress.GetLostCount(), 1);
   // The host reads now, but too little for a write. The next query shows that.
   ingress.SendPacket();

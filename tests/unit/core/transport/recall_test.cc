@@ -162,7 +162,7 @@ class RecallScenario {
     ingress_.emplace(MakeConfig(0), *ingress_counters_, ingress_memory_, random_(), to_egress_);
     ingress_->context.now = now_;
     ingress_->router.advertised = egress_->context.incarnation;
-    ingress_->half.Restore(/*is_expired=*/false);
+    ingress_->half.Restore();
   }
 
   void RestartEgress() {

@@ -48,11 +48,12 @@ struct RecordedRun {
   }
 
   // For a packet from rack 0 to host 1.
-  [[nodiscard]] bool IsExempt(LossReason reason, Duration send_time, Duration loss_time) const {
-    return std::ranges::any_of(history.ListExemptions(0, 1, receipt_times),
-                               [&](const Exemption& exemption) {
-                                 return exemption.CoversLoss(reason, send_time, loss_time);
-                               });
+  [[nodiscard]] bool IsExempt(LossReason reason, Duration send_time, Duration loss_time,
+                              bool is_buffer_full = true) const {
+    return std::ranges::any_of(
+        history.ListExemptions(0, 1, receipt_times), [&](const Exemption& exemption) {
+          return exemption.CoversLoss(reason, send_time, loss_time, is_buffer_full);
+        });
   }
 
   Scenario scenario;
@@ -79,6 +80,21 @@ TEST(OutageHistoryTest, LongPartitionExemptsOnlyPacketsSentUntilItsEndIsKnown) {
   EXPECT_FALSE(run.IsExempt(LossReason::kHoldTimeout, 20ms, 139ms));
   EXPECT_FALSE(run.IsExempt(LossReason::kHoldTimeout, 20ms, 45ms)) << "before hold_timeout";
   EXPECT_FALSE(run.HasExemption(0, 2));
+}
+
+TEST(OutageHistoryTest, OnlyADestinationThatIsGoneExemptsALossFromABufferWithRoom) {
+  const auto is_exempt = [](const RecordedRun& run, LossReason reason = LossReason::kHoldTimeout) {
+    return run.IsExempt(reason, 20ms, 100ms, /*is_buffer_full=*/false);
+  };
+  EXPECT_TRUE(is_exempt(RecordedRun("0,kill,tor-0-1,\n0.15,restart,tor-0-1,")));
+  EXPECT_FALSE(is_exempt(RecordedRun("0,pause,tor-0-1,\n0.15,resume,tor-0-1,")));
+  EXPECT_FALSE(is_exempt(RecordedRun(
+      "0,kill,agg-0-0,\n0,pause,agg-0-1,\n0.15,restart,agg-0-0,\n0.15,resume,agg-0-1,")));
+  RecordedRun run("");
+  run.scenario.outages = {{1, 10ms, 150ms, /*is_disconnected=*/false}};
+  EXPECT_FALSE(is_exempt(run));
+  run.scenario.outages[0].is_disconnected = true;
+  EXPECT_TRUE(is_exempt(run, LossReason::kHostDisconnected));
 }
 
 TEST(OutageHistoryTest, CrashThatKeepsTheStateExemptsNothing) {
@@ -123,11 +139,11 @@ TEST(OutageHistoryTest, ShortDisconnectionsExemptOnlyOldPacketsOfAHostThatReceiv
   EXPECT_FALSE(run.IsExempt(LossReason::kHostDisconnected, 19ms, 60ms));
 }
 
-// Host 1 reads nothing from 100 ms to 150 ms, and none of the packets from host 0 arrives.
+// Host 1 is disconnected from 100 ms to 150 ms, and none of the packets from host 0 arrives.
 void CheckDrops(std::initializer_list<Duration> send_times,
                 std::initializer_list<Duration> drop_times) {
   RecordedRun run("");
-  run.scenario.outages = {{1, 100ms, 150ms}};
+  run.scenario.outages = {{1, 100ms, 150ms, /*is_disconnected=*/true}};
   const TimePoint time_zero = run.history.time_zero();
   PacketLedger ledger;
   const uint32_t flow = ledger.AddFlow({.source = 0, .destination = 1});
@@ -135,7 +151,7 @@ void CheckDrops(std::initializer_list<Duration> send_times,
   LossLog log(run.scenario.topology.addresses.rack_count());
   const SimulatedSwitch& tor = run.fabric.switches()[0];
   for (const Duration time : drop_times) {
-    tor.shared_state().counters().dropped[LossReason::kHoldTimeout].Add();
+    tor.shared_state().counters().dropped[LossReason::kHostDisconnected].Add();
     log.RecordLosses(tor, time_zero + time);
   }
   log.CheckLosses(run.scenario.topology, run.history, ledger);

@@ -79,7 +79,7 @@ TEST_F(BrokenFabricTest, OrderFailsOnPlainFlowletsUnderPause) {
 }
 
 TEST_F(BrokenFabricTest, AccountingFailsOnSwitchesThatGiveUpEarly) {
-  const std::string faults = "0.5,pause,tor-1-0\n2,resume,tor-1-0\n";
+  const std::string faults = "0.5,kill,tor-1-0\n2,restart,tor-1-0\n";
   EXPECT_THAT(Run(faults).verdicts[Promise::kAccounting], Passes());
   actual.settings.hold_timeout /= 10;
   EXPECT_THAT(Run(faults).verdicts[Promise::kAccounting], FailsWith("hold_timeout"));
@@ -95,7 +95,7 @@ TEST_F(BrokenFabricTest, IcmpErrorsAreNoDeliveredPackets) {
 TEST_F(BrokenFabricTest, EarlyRestartExemptsNoLaterLossOfALongFlow) {
   flows = {};
   flows.AddFlow({.size_bytes = 500'000, .rate_bps = 1e6, .source = 0, .destination = 4});
-  const std::string faults = "0.3,restart,tor-1-0\n1.5,pause,tor-1-0\n3,resume,tor-1-0\n";
+  const std::string faults = "0.3,restart,tor-1-0\n1.5,kill,tor-1-0\n3,restart,tor-1-0\n";
   EXPECT_FALSE(Run(faults).HasBrokenPromise());
   actual.settings.hold_timeout /= 10;
   const Verdicts verdicts = Run(faults).verdicts;

@@ -65,18 +65,18 @@ TEST(CrashRecoveryTest, KillAtEveryStepLosesNothingAndKeepsTheCountersExact) {
   }
 }
 
-TEST(CrashRecoveryTest, BothEndsGiveUpAfterADowntimeOverHoldTimeout) {
+TEST(CrashRecoveryTest, OnlyThePeerGivesUpAfterADowntimeOverHoldTimeout) {
   TwoRacks racks;
   racks.KillWithPackets();
   racks.fabric.RunFor(200ms);
   racks.RestartAndDrain();
-  EXPECT_EQ(CountLosses(racks.counters, LossReason::kHoldTimeout), 5);
+  EXPECT_EQ(CountLosses(racks.counters, LossReason::kHoldTimeout), 0);
   EXPECT_EQ(CountLosses(racks.peer_counters, LossReason::kHoldTimeout), 5);
   racks.fabric.WaitUntilConverged();
   racks.hosts.Send(0, 2, 5);
   racks.hosts.Send(2, 0, 5);
   racks.fabric.RunFor(20ms);
-  EXPECT_EQ(racks.hosts.CountMissingPackets(), 10);
+  EXPECT_EQ(racks.hosts.CountMissingPackets(), 5);
 }
 
 TEST(CrashRecoveryTest, OlderCopyIsRefusedAndLaterPacketsArrive) {

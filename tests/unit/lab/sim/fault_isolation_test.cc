@@ -186,14 +186,14 @@ TEST(FaultIsolationTest, SecondOutageDuringTheDrainOfTheFirstDelaysNoUnaffectedF
       "0.01,pause,tor-1-0,\n0.3,pause,tor-1-1,\n0.45,resume,tor-1-0,\n0.75,resume,tor-1-1,")));
 }
 
-TEST(FaultIsolationTest, TorDeliversNothingThatArrivedDuringAPauseBeyondHoldTimeout) {
+TEST(FaultIsolationTest, TorDeliversNothingThatArrivedDuringAPauseBeyondTheRetention) {
   FlowTable flows;
   flows.AddFlow(MakeFlow(0, kFailedHost, 50e6, 2ms, 10ms));
   TestFabric fabric(BuildTestClos({"hold_timeout=50ms"}));
   const TrafficDriver traffic(fabric, flows, 1);
   fabric.RunFor(9ms);
   fabric.Inject("pause", "tor-1-0");
-  fabric.RunFor(100ms);
+  fabric.RunFor(800ms);
   fabric.Inject("resume", "tor-1-0");
   fabric.RunFor(100ms);
   // The hosts' completion queries are delivered, and confirmed.

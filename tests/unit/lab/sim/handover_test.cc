@@ -200,7 +200,7 @@ TEST(HandoverTest, BlockedPortKeepsItsFramingAcrossAHandoverAndALongStall) {
   ASSERT_GT(fabric.GetCounters("tor-0-0").host_ports[1].blocked_writes.Get(), 0);
   fabric.Inject("pause", "tor-0-0");
   fabric.HandOver(0);
-  fabric.RunFor(500ms);
+  fabric.RunFor(1s);
   ASSERT_EQ(fabric.GetCounters("tor-1-0").unconfirmed.GetTotal(), 2);
   fabric.Inject("resume", "tor-0-0");
   fabric.RunFor(100ms);

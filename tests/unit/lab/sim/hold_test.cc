@@ -25,8 +25,8 @@ class HoldTest : public testing::Test {
  protected:
   static FlowTable MakeFlows() {
     FlowTable flows;
-    flows.AddFlow(MakeFlow(0, kStuckHost, 40e6, 400ms));
-    flows.AddFlow(MakeFlow(0, 8, 40e6, 400ms));
+    flows.AddFlow(MakeFlow(0, kStuckHost, 40e6, 700ms));
+    flows.AddFlow(MakeFlow(0, 8, 40e6, 700ms));
     return flows;
   }
 
@@ -37,14 +37,15 @@ class HoldTest : public testing::Test {
            ingress_.unconfirmed[LossReason::kHoldTimeout].Get();
   }
 
-  void ExpectTimeoutWithoutSlowingTheOtherFlow() {
+  void ExpectTimeoutWithoutSlowingTheOtherFlow(Duration timeout = kHoldTimeout) {
     const Counter& other_count = fabric_.GetCounters("tor-2-0").delivered;
     const uint64_t count_before = other_count.Get();
-    fabric_.RunFor(kHoldTimeout);
+    fabric_.RunFor(timeout);
     EXPECT_EQ(CountTimedOutPackets(), 0);
     fabric_.RunFor(kHoldTimeout);
     EXPECT_GT(CountTimedOutPackets(), 0);
-    const double expected_count = 40e6 / 8 * ToSeconds(2 * kHoldTimeout) / kDefaultPacketBytes;
+    const double expected_count =
+        40e6 / 8 * ToSeconds(timeout + kHoldTimeout) / kDefaultPacketBytes;
     EXPECT_NEAR(other_count.Get() - count_before, expected_count, 0.02 * expected_count);
   }
 
@@ -68,7 +69,8 @@ class HoldTest : public testing::Test {
 
 TEST_F(HoldTest, HostThatStopsReading) {
   hosts_.is_stuck = true;
-  ExpectTimeoutWithoutSlowingTheOtherFlow();
+  // At 40% of the link's rate, the hold buffer has room for that long.
+  ExpectTimeoutWithoutSlowingTheOtherFlow(4 * kHoldTimeout);
   hosts_.is_stuck = false;
   fabric_.WakeHost(kStuckHost);
   ExpectRecovery();

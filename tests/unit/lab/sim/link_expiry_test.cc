@@ -1,6 +1,4 @@
 // A link is removed if, and only if, its neighbor has been unreachable for hold_timeout.
-#include <gtest/gtest-spi.h>
-
 #include "core/routing/route_table.h"
 #include "core/wire/heartbeat.h"
 #include "lab/sim/scripted_hosts.h"
@@ -31,7 +29,7 @@ Topology BuildPod(size_t tor_count, size_t agg_count, std::vector<std::string> s
 
 // Whether tor-0-0 takes the rack of tor-0-1 for cut off.
 bool IsCutOff(const TestFabric& fabric) {
-  return fabric.GetSwitch("tor-0-0").core().routes().GetStatus(1) == RouteStatus::kNone;
+  return fabric.GetSwitch("tor-0-0").core().routes().GetStatus(1) <= RouteStatus::kSilent;
 }
 
 bool WaitForCutOff(TestFabric& fabric, bool is_cut_off, Duration timeout) {
@@ -321,13 +319,6 @@ TEST(ImpairedLinkTest, BrieflySlowedLinkDoesNotStopItsFlowForLong) {
     fabric.RunFor(150ms);
     ASSERT_EQ(hosts.CountMissingPackets(), 0) << index;
   }
-}
-
-TEST(KnownIssueTest, OnlyLinkThatLosesAlmostAllDatagramsIsNotRemoved) {
-  TestFabric fabric(BuildPod(2, 1));
-  fabric.Inject("set-loss", kUplink, "99.9%");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(WaitForCutOff(fabric, true, 30 * kHoldTimeout)),
-                          "WaitForCutOff");
 }
 
 TEST(LinkExpiryTest, PacketsSentAfterTheRepairOfAVeryLossyOnlyLinkArrive) {

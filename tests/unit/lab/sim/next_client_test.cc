@@ -9,7 +9,7 @@ TEST(NextClientTest, GetsNothingThatWasGivenUp) {
   ScriptedHosts hosts(fabric);
   hosts.SetReading(1, false);
   hosts.Send(4, 1, 20);
-  fabric.RunFor(200ms);
+  fabric.RunFor(1s);
   ASSERT_GT(fabric.GetCounters("tor-1-0").unconfirmed.GetTotal(), 0);
   const Counter& delivered = fabric.GetCounters("tor-0-0").delivered;
   const uint64_t delivered_count = delivered.Get();

@@ -100,7 +100,7 @@ links: ["a:m", "m:b"])",
   for (const char* second_name : {"b", "m"}) {
     TestFabric fabric(topology);
     const auto is_cut_off = [&] {
-      return fabric.GetSwitch("a").core().routes().GetStatus(1) == RouteStatus::kNone;
+      return fabric.GetSwitch("a").core().routes().GetStatus(1) <= RouteStatus::kSilent;
     };
     fabric.WaitUntilConverged();
     fabric.Inject("set-delay", "m:b", "40ms");
@@ -127,7 +127,8 @@ bool IsStarvedTorRemoved(std::string_view loss, bool is_loss_first) {
   if (is_loss_first) fabric.RunFor(100ms);
   fabric.SetSlow("b", 90ms);
   return fabric.WaitUntil(
-      [&] { return fabric.GetSwitch("a").core().routes().GetStatus(1) == RouteStatus::kNone; }, 3s);
+      [&] { return fabric.GetSwitch("a").core().routes().GetStatus(1) <= RouteStatus::kSilent; },
+      3s);
 }
 
 TEST(SlowNeighborTest, StarvedSwitchWithManyLinksIsHeardOnItsLossyOne) {

@@ -1,0 +1,53 @@
+"""Packets outlast hold_timeout unless their destination is known to be gone."""
+
+import time
+from collections.abc import Callable
+
+from harness import Fabric, StreamClient, assert_delivery, wait_until
+
+HOLD_TIMEOUT_S = 2
+PAYLOADS = [b"packet %d" % index for index in range(20)]
+
+
+def start_with_hosts(fabric: Fabric) -> tuple[StreamClient, StreamClient]:
+    """Returns a host of tor-0-0 and one of tor-1-0."""
+    fabric.generate()
+    fabric.start(settings={"hold_timeout": f"{HOLD_TIMEOUT_S}s"})
+    sender, receiver = fabric.connect_host(0), fabric.connect_host(4)
+    assert_delivery(sender, receiver)
+    wait_until(lambda: fabric.get_totals()["in_custody"] == 0)
+    return sender, receiver
+
+
+def send_into_custody(fabric: Fabric, sender: StreamClient, receiver: StreamClient) -> None:
+    for payload in PAYLOADS:
+        sender.send_udp(receiver.ip, payload)
+    wait_until(lambda: fabric.get_totals()["in_custody"] == len(PAYLOADS))
+
+
+def test_packets_wait_for_stopped_transit_switches(make_fabric: Callable[[], Fabric]) -> None:
+    fabric = make_fabric()
+    sender, receiver = start_with_hosts(fabric)
+    for name in ("agg-1-0", "agg-1-1"):
+        fabric.run("fault", "pause", name)
+    send_into_custody(fabric, sender, receiver)
+    wait_until(lambda: fabric.get_link("tor-1-0", "agg-1-0")["session_resets"] > 0)
+    time.sleep(HOLD_TIMEOUT_S)
+    for name in ("agg-1-0", "agg-1-1"):
+        fabric.run("fault", "resume", name)
+    assert [receiver.receive_udp() for _ in PAYLOADS] == PAYLOADS
+    assert fabric.get_totals()["ignored_datagrams"]["source"] == 0
+
+
+def test_tor_delivers_its_packets_after_a_long_downtime(make_fabric: Callable[[], Fabric]) -> None:
+    fabric = make_fabric()
+    sender, receiver = start_with_hosts(fabric)
+    fabric.run("fault", "pause", "tor-1-0")
+    send_into_custody(fabric, sender, receiver)
+    fabric.run("fault", "kill", "tor-0-0")
+    fabric.run("fault", "resume", "tor-1-0")
+    time.sleep(1.5 * HOLD_TIMEOUT_S)
+    fabric.run("fault", "restart", "tor-0-0")
+    assert [receiver.receive_udp() for _ in PAYLOADS] == PAYLOADS
+    wait_until(lambda: fabric.get_totals()["in_custody"] == 0)
+    assert fabric.get_totals()["confirmed"] == fabric.get_totals()["accepted"]
