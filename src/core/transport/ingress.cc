@@ -348,6 +348,10 @@ void Ingress::SendClass(TrafficClass scheduling_class, ChannelQueue& blocked) {
     } else if (channel->GetSchedulingClass() != scheduling_class) {
       MarkReady(channel);
     } else if (router_.CanSend(channel->destination().rack, scheduling_class)) {
+      if (channel->SkipTurn(/*has_competitor=*/!ready.empty())) {
+        ready.PushBack(channel);
+        continue;
+      }
       channel->Send();
       FinishSend(channel, rack);
       if (channel->destination().rack != context_.config.id) overtaken_count = blocked.size();
@@ -362,7 +366,9 @@ void Ingress::SendClass(TrafficClass scheduling_class, ChannelQueue& blocked) {
        channel = channel->next_ready) {
     const Rack& rack = paths_[channel->destination().rack];
     if (!channel->IsReadyToSend() || !rack.HasCapacity(context_.now)) continue;
+    if (channel->SkipTurn(/*has_competitor=*/true)) continue;
     channel->Send();
+    channel->FinishTurn();
     UpdateDeadline(*channel);
   }
 }

@@ -83,6 +83,7 @@ class IngressChannel {
   [[nodiscard]] size_t sent_count() const { return sent_count_; }
   [[nodiscard]] double window_size() const { return window_.size(); }
   [[nodiscard]] bool is_stalled() const { return give_up_timer_.state() != State::kFlowing; }
+  [[nodiscard]] bool CanSendToHost() const { return give_up_timer_.CanSendToHost(); }
   [[nodiscard]] bool has_unused_answer() const { return has_unused_answer_; }
   [[nodiscard]] uint64_t GetBase() const {
     return sent_.empty() ? identity_.next_sequence : sent_.front()->sequence;
@@ -116,12 +117,17 @@ class IngressChannel {
   void Send();
   // Call instead of Send if the router cannot take a packet.
   void HandleBlockedSend();
-  // Returns false while the channel has sent less than half a full packet in its turn. With one
-  // packet in each turn, small packets would get a tiny part of a full uplink.
+  // A turn has host_mtu bytes, and what a record takes beyond that is repaid by skipping turns
+  // (surplus round robin). So channels get equal bytes, whether they send small packets or runs.
+  // The first returns false while the turn has bytes left. Call the second before Send.
   bool FinishTurn() {
-    if (2 * turn_size_ < context_.limits.host_mtu) return false;
-    turn_size_ = 0;
+    if (turn_size_ < context_.limits.host_mtu) return false;
+    turn_size_ = std::min<uint32_t>(turn_size_ - context_.limits.host_mtu, kMaxRunSize);
     return true;
+  }
+  bool SkipTurn(bool has_competitor) {
+    if (!has_competitor) turn_size_ %= context_.limits.host_mtu;
+    return FinishTurn();
   }
   void RequestAck();
   // For a channel in RackPath::deferred_ports, when its rack has answered. Returns false if it must

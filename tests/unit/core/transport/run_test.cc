@@ -185,6 +185,34 @@ TEST(TcpRunTest, IsSentAgainOrGivenUpAsAWhole) {
   EXPECT_EQ(ingress.counters->GetInCustody(), 0);
 }
 
+// The uplink takes one record in each batch, and the windows are wide open.
+TEST(RunTurnsTest, ChannelsGetEqualBytesOfAFullUplinkWhateverTheirRecordsSizes) {
+  for (const size_t packet_size : {1500, 200}) {
+    SwitchConfig config = MakeTestConfig(0);
+    config.host_ports.assign(2, {Rate::FromBitsPerSecond(1e10)});
+    EgressTor egress(2);
+    IngressTor ingress(1, egress, config);
+    std::deque<Record> records;
+    ingress.router.log = &records;
+    ingress.router.max_log_size = 0;
+    for (int count = 0; count < 20; ++count) SendRun(ingress, 21);
+    for (size_t size = 0; size < 400'000; size += packet_size)
+      ingress.SendPacket(packet_size, 1, 1);
+    std::array<double, 2> sizes = {};
+    while (sizes[0] + sizes[1] < 600'000) {
+      const size_t old_count = records.size();
+      ingress.router.max_log_size = old_count + 1;
+      ingress.Poll();
+      ASSERT_GT(records.size(), old_count);
+      for (size_t index = old_count; index < records.size(); ++index) {
+        const DataRecord data = ParseDataRecord(ParseRecord(records[index])).value();
+        sizes.at(data.header.host_port) += static_cast<double>(data.ip_packet.size());
+      }
+    }
+    EXPECT_NEAR(sizes[0], sizes[1], kMaxRunSize + 1500) << packet_size;
+  }
+}
+
 TEST(TcpRunTest, IsDroppedIfItsPacketsExceedTheMtuOfItsEgress) {
   SwitchConfig config = MakeTestConfig(1);
   config.settings.host_mtu = 1000;
