@@ -9,8 +9,13 @@ namespace suvi {
 // fragments; see FragmentFlowTable. Any content is safe: a wrong one costs time or a datagram's
 // reassembly.
 struct FragmentState {
-  // An entry has a datagram's tag above its flow hash, or is zero.
-  using FlowBucket = std::array<uint64_t, 8>;
+  // All zero if it is free.
+  struct Entry {
+    // A hash of the datagram's identity and of `value`, so that a torn entry matches no datagram.
+    uint64_t tag = 0;
+    uint64_t value = 0;
+  };
+  using FlowBucket = std::array<Entry, 8>;
 
   std::array<FlowBucket, 128> flow_buckets{};
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/fragment_state.h"
+#include "core/config/address_plan.h"
 #include "core/wire/flow_hash.h"
 #include "core/wire/fragment.h"
 
@@ -9,34 +10,57 @@ namespace suvi {
 // The flow hash of an *orphan*: a fragment whose flow is unknown.
 inline constexpr uint32_t kOrphanFlowHash = 0;
 
-// Gives each fragment the flow hash that its datagram would have as a whole packet. The table keeps
-// it until the last fragment, also across a restart. A full bucket evicts its oldest entry, which
-// makes orphans and nothing worse.
+// Gives each fragment the flow hash that its datagram would have as a whole packet, and the host of
+// its first fragment, from which a prefix can move. The table keeps both until the last fragment,
+// also across a restart. A full bucket evicts its oldest entry, which makes orphans.
 class FragmentFlowTable {
  public:
+  struct Flow {
+    uint32_t hash = kOrphanFlowHash;
+    HostLocation destination;
+  };
+
   explicit FragmentFlowTable(FragmentState& state) : state_(state) {}
 
   // Call it in the order of acceptance. A second call for the same fragment changes nothing.
-  uint32_t AddFragment(IpPacket fragment) {
+  Flow AddFragment(IpPacket fragment, HostLocation owner) {
     FragmentState::FlowBucket& bucket = GetBucket(fragment);
-    uint64_t* entry = FindEntry(fragment);
-    if (fragment.is_later_fragment() && entry != bucket.end()) return static_cast<uint32_t>(*entry);
-    const uint32_t flow_hash = FindFlowHash(fragment);
-    if (fragment.is_later_fragment()) return flow_hash;
-    if (entry == bucket.end()) entry = std::find(bucket.begin(), bucket.end() - 1, 0);
+    Entry* entry = FindEntry(fragment);
+    if (fragment.is_later_fragment() && entry != bucket.end()) return DecodeEntry(*entry);
+    const Flow flow{FindFlowHash(fragment), owner};
+    if (fragment.is_later_fragment()) return flow;
+    if (entry == bucket.end())
+      entry = std::ranges::find(bucket.begin(), bucket.end() - 1, 0, &Entry::tag);
     std::copy_backward(bucket.begin(), entry, entry + 1);
-    bucket.front() = GetTag(fragment) << kTagShift | flow_hash;
-    return flow_hash;
+    bucket.front() = EncodeEntry(fragment, flow);
+    return flow;
   }
 
   // Call it once the fragment is in custody.
   void FinishFragment(IpPacket fragment) {
     if (fragment.has_more_fragments()) return;
-    if (uint64_t* entry = FindEntry(fragment); entry != GetBucket(fragment).end()) *entry = 0;
+    if (Entry* entry = FindEntry(fragment); entry != GetBucket(fragment).end()) *entry = {};
+  }
+
+  // For the rest of the datagram of `fragment`, if that has yet to be accepted.
+  void SetDestination(IpPacket fragment, HostLocation destination) {
+    if (Entry* entry = FindEntry(fragment); entry != GetBucket(fragment).end())
+      *entry = EncodeEntry(fragment, {DecodeEntry(*entry).hash, destination});
   }
 
  private:
-  static constexpr int kTagShift = 32;
+  using Entry = FragmentState::Entry;
+
+  static Entry EncodeEntry(IpPacket fragment, Flow flow) {
+    const uint64_t value =
+        uint64_t{flow.destination.rack} << 48 | uint64_t{flow.destination.port} << 32 | flow.hash;
+    return {HashDatagram(fragment) ^ MixBits(value), value};
+  }
+  static Flow DecodeEntry(Entry entry) {
+    return {
+        static_cast<uint32_t>(entry.value),
+        {static_cast<RackId>(entry.value >> 48), static_cast<HostPortIndex>(entry.value >> 32)}};
+  }
 
   // From the fragment alone.
   static uint32_t FindFlowHash(IpPacket fragment) {
@@ -52,14 +76,13 @@ class FragmentFlowTable {
   static uint64_t HashDatagram(IpPacket fragment) {
     return MixBits(FragmentInfo(fragment).datagram_hash + fragment.dscp());
   }
-  static uint64_t GetTag(IpPacket fragment) { return HashDatagram(fragment) >> kTagShift | 1; }
   FragmentState::FlowBucket& GetBucket(IpPacket fragment) {
     return state_.flow_buckets[HashDatagram(fragment) % state_.flow_buckets.size()];
   }
   // Returns the end of the bucket if the datagram has none.
-  uint64_t* FindEntry(IpPacket fragment) {
-    return std::ranges::find(GetBucket(fragment), GetTag(fragment),
-                             [](uint64_t entry) { return entry >> kTagShift; });
+  Entry* FindEntry(IpPacket fragment) {
+    return std::ranges::find(GetBucket(fragment), HashDatagram(fragment),
+                             [](const Entry& entry) { return entry.tag ^ MixBits(entry.value); });
   }
 
   FragmentState& state_;

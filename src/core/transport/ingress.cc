@@ -54,8 +54,12 @@ void Ingress::AcceptPacket(HostPortIndex source_port, IpPacket ip_packet, uint32
   context_.custody->PrefetchNextSlot(slot.size_class, size);
   ForEachIpHeader(packet->ip_packet(), size, packet_count, DecrementTtl);
   FragmentFlowTable fragment_flows(context_.counters.fragments);
+  bool is_pinned = false;
   if (ip_packet.is_fragment()) {
-    flow_hash = fragment_flows.AddFragment(ip_packet);
+    const FragmentFlowTable::Flow flow = fragment_flows.AddFragment(ip_packet, destination);
+    flow_hash = flow.hash;
+    is_pinned = flow.destination != destination && CanFinishDatagram(flow.destination);
+    if (is_pinned) destination = flow.destination;
   }
   packet->flow_hash = flow_hash;
   packet->is_fragment = ip_packet.is_fragment();
@@ -64,7 +68,7 @@ void Ingress::AcceptPacket(HostPortIndex source_port, IpPacket ip_packet, uint32
   packet->destination = destination;
   packet->traffic_class = traffic_class;
   packet->sender = context_.config.addresses.GetHostIndex({context_.config.id, source_port});
-  CommitAcceptance(*context_.custody, *packet);
+  CommitAcceptance(*context_.custody, *packet, is_pinned);
   if (packet->is_fragment) fragment_flows.FinishFragment(ip_packet);
   ledger_.ChargePort(*packet);
   CacheDigest(*packet);

@@ -100,6 +100,8 @@ class Ingress {
     bool needs_prefetch;
   };
 
+  // Of the unsent first fragments, by FragmentInfo::datagram_hash.
+  using DatagramDestinations = std::map<uint64_t, HostLocation>;
   using ChannelQueue = IntrusiveQueue<IngressChannel, &IngressChannel::next_ready>;
 
   struct RackChannels {
@@ -168,6 +170,11 @@ class Ingress {
   void RestorePacket(const PacketRecord& record, Slot slot);
   // The host to which a recall would give the sent `packet`; its destination if there is no other.
   [[nodiscard]] HostLocation FindRecallDestination(const Packet& packet) const;
+  // False if `host` is known to take no packet, or no longer exists.
+  bool CanFinishDatagram(HostLocation host);
+  // Returns the host of the unsent packet in `slot`, which has been for `destination`. Call it in
+  // the order of acceptance, with one `datagrams` for all packets.
+  HostLocation RedirectPacket(Slot slot, HostLocation destination, DatagramDestinations& datagrams);
   void BeginRecalls(const std::set<HostLocation>& pinned_destinations);
   void HandleRecallReport(IngressChannel& channel, const Ack& ack);
   // Leaves them charged only to their ports.

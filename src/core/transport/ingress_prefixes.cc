@@ -1,9 +1,53 @@
 // How the packets in custody follow a change of prefixes within one process; see ingress_recall.cc.
+#include "core/transport/fragment_flow_table.h"
 #include "core/transport/ingress.h"
 
 namespace suvi {
 
-// An unsent packet's record keeps its former destination, from which Restore derives the same one.
+bool Ingress::CanFinishDatagram(HostLocation host) {
+  const AddressPlan& addresses = context_.config.addresses;
+  if (host.rack >= addresses.rack_count() || host.port >= addresses.GetHostCount(host.rack))
+    return false;
+  bool can_send = true;
+  ForEachChannelTo(host,
+                   [&](const IngressChannel& channel) { can_send &= channel.CanSendToHost(); });
+  return can_send;
+}
+
+// A whole packet's record keeps its former destination, from which Restore derives the same one. A
+// later fragment goes where its first does, so it is pinned if that has been sent to a former
+// owner.
+HostLocation Ingress::RedirectPacket(Slot slot, HostLocation destination,
+                                     DatagramDestinations& datagrams) {
+  Custody& custody = *context_.custody;
+  auto record = LoadRecord<PacketRecord>(custody.slots().GetRecord(slot));
+  const uint8_t* bytes = custody.slots().GetPacket(slot);
+  const HostLocation owner =
+      context_.config.addresses.FindOwner(GetDestinationAddress(bytes)).value_or(destination);
+  HostLocation host = record.is_pinned ? destination : owner;
+  if (!record.is_fragment) return host;
+
+  const IpPacket fragment = IpPacket::Parse({bytes, record.ip_size}).value();
+  const FragmentInfo info(fragment);
+  if (info.is_first) {
+    datagrams[info.datagram_hash] = host;
+    FragmentFlowTable(context_.counters.fragments).SetDestination(fragment, host);
+  } else if (record.is_pinned) {
+    return host;
+  } else if (const auto first = datagrams.find(info.datagram_hash); first != datagrams.end()) {
+    host = first->second;
+  } else if (record.flow_hash != kOrphanFlowHash && CanFinishDatagram(destination)) {
+    host = destination;
+  }
+  if (host == destination && host == owner) return host;
+  record.destination_rack = host.rack;
+  record.destination_port = host.port;
+  record.is_pinned |= host != owner ? 1 : 0;
+  custody.transaction().Write(custody.slots().GetRecord(slot), record);
+  custody.transaction().Commit();
+  return host;
+}
+
 void Ingress::FollowPrefixes() {
   std::set<HostLocation> hosts;
   std::set<HostLocation> pinned_destinations;
@@ -28,8 +72,10 @@ void Ingress::FollowPrefixes() {
     if (const auto order = class_orders_.find(host); order != class_orders_.end())
       order->second.ForEachWaitingPacket(examine);
     if (!has_redirected_packet) continue;
+    DatagramDestinations datagrams;
     for (Packet* packet : TakeUnsentPackets(host)) {
-      packet->destination = FindRecallDestination(*packet);
+      packet->destination = RedirectPacket(packet->slot, host, datagrams);
+      record_pin(*packet);
       (packet->destination == host ? unsent_packets : redirected_packets)[packet->destination]
           .push_back(packet);
     }

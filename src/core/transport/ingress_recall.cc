@@ -9,6 +9,7 @@
 // packet is pinned too. No packet is recalled toward a host with pinned ones, which may be older.
 #include <map>
 
+#include "core/transport/fragment_flow_table.h"
 #include "core/transport/ingress.h"
 
 namespace suvi {
@@ -152,6 +153,10 @@ void Ingress::HandleRecallReport(IngressChannel& channel, const Ack& ack) {
   for (Packet* packet : packets) {
     packet->destination = FindRecallDestination(*packet);
     returned_packets[packet->destination].push_back(packet);
+    if (!packet->is_fragment) continue;
+    FragmentFlowTable(context_.counters.fragments)
+        .SetDestination(IpPacket::Parse({packet->ip_packet(), packet->ip_size}).value(),
+                        packet->destination);
   }
   // After a kill, the earlier packets are still sent ones, and `base` is unchanged.
   for (size_t index = packets.size(); index-- > 0;)

@@ -33,17 +33,18 @@ void Ingress::Restore() {
   });
   const AddressPlan& addresses = context_.config.addresses;
   std::set<HostLocation> pinned_destinations;
+  DatagramDestinations datagrams;
   for (auto& [record, slot] : packets) {
+    // The configuration may have given the address to another host.
+    if (!record.is_sent() && !addresses.prefixes.empty()) {
+      const HostLocation host =
+          RedirectPacket(slot, {record.destination_rack, record.destination_port}, datagrams);
+      record = LoadRecord<PacketRecord>(custody.slots().GetRecord(slot));
+      record.destination_rack = host.rack;
+      record.destination_port = host.port;
+    }
     if (record.is_pinned)
       pinned_destinations.insert({record.destination_rack, record.destination_port});
-    // The configuration may have given the address to another host.
-    if (!record.is_sent() && !record.is_pinned && !addresses.prefixes.empty()) {
-      const IpAddress address = GetDestinationAddress(custody.slots().GetPacket(slot));
-      if (const auto owner = addresses.FindOwner(address)) {
-        record.destination_rack = owner->rack;
-        record.destination_port = owner->port;
-      }
-    }
     const bool has_destination =
         record.destination_rack < addresses.rack_count() &&
         record.destination_port < addresses.GetHostCount(record.destination_rack);

@@ -20,7 +20,7 @@ inline void CacheDigest(Packet& packet) {
 }
 
 // The open transaction counts the frame as read and accepted.
-inline void CommitAcceptance(Custody& custody, const Packet& packet) {
+inline void CommitAcceptance(Custody& custody, const Packet& packet, bool is_pinned = false) {
   Transaction& transaction = custody.transaction();
   transaction.Write(custody.slots().GetRecord(packet.slot),
                     PacketRecord{.number = transaction.number(),
@@ -32,6 +32,7 @@ inline void CommitAcceptance(Custody& custody, const Packet& packet) {
                                  .source_port = packet.source_port,
                                  .traffic_class = packet.traffic_class,
                                  .is_fragment = packet.is_fragment,
+                                 .is_pinned = is_pinned,
                                  .packet_count = packet.packet_count});
   transaction.Commit();
 }

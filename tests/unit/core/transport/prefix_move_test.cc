@@ -8,6 +8,8 @@ constexpr Ipv4Address kPrefix = 0x0a010000;
 
 void AcceptPacket(Ingress& ingress, HostPortIndex destination_port) {
   std::vector<uint8_t> packet(kMinIpv4HeaderSize, 0x45);
+  // No fragment.
+  StoreInteger<uint16_t>(&packet[6], 0);
   StoreInteger<uint32_t>(&packet[16], kPrefix + 1);
   SetIpSize(packet.data(), packet.size());
   ingress.AcceptPacket(0, IpPacket::Parse(packet).value(), /*flow_hash=*/1, {1, destination_port});
