@@ -272,26 +272,22 @@ void Ingress::UpdateDeadline(IngressChannel& channel) {
 
 void Ingress::Schedule(IngressChannel& channel) {
   UpdateDeadline(channel);
-  Rack& rack = paths_[channel.destination().rack];
+  ChannelQueue& waiting = GetWaitingChannels(channel);
   if (!channel.is_scheduled && channel.IsReadyToSend()) {
     channel.is_scheduled = true;
-    rack.waiting_channels.empty() ? MarkReady(&channel) : rack.waiting_channels.PushBack(&channel);
+    waiting.empty() ? MarkReady(&channel) : waiting.PushBack(&channel);
   }
   if (channel.HasSiblingWork()) hosts_with_sibling_work_.insert(channel.destination());
-  ResumeWaitingChannel(rack);
+  if (!waiting.empty() && channel.HasRackCapacity()) MarkReady(waiting.PopFront());
 }
 
-void Ingress::ResumeWaitingChannel(Rack& rack) {
-  if (!rack.waiting_channels.empty() && rack.HasCapacity(context_.now))
-    MarkReady(rack.waiting_channels.PopFront());
-}
-
-void Ingress::FinishSend(IngressChannel* channel, Rack& rack) {
+void Ingress::FinishSend(IngressChannel* channel) {
   if (!channel->FinishTurn())
     return ready_[channel->GetSchedulingClass()].InsertAfter(nullptr, channel);
-  if (rack.waiting_channels.empty() && rack.HasCapacity(context_.now)) return MarkReady(channel);
+  ChannelQueue& waiting = GetWaitingChannels(*channel);
+  if (waiting.empty() && channel->HasRackCapacity()) return MarkReady(channel);
   channel->is_scheduled = channel->IsReadyToSend();
-  if (channel->is_scheduled) rack.waiting_channels.PushBack(channel);
+  if (channel->is_scheduled) waiting.PushBack(channel);
   Schedule(*channel);
 }
 
@@ -342,13 +338,12 @@ void Ingress::SendClass(TrafficClass scheduling_class, ChannelQueue& blocked) {
   size_t overtaken_count = 0;
   while (!ready.empty()) {
     IngressChannel* channel = ready.PopFront();
-    Rack& rack = paths_[channel->destination().rack];
     if (!channel->IsReadyToSend()) {
       channel->is_scheduled = false;
       Schedule(*channel);
-    } else if (!rack.HasCapacity(context_.now)) {
+    } else if (!channel->HasRackCapacity()) {
       UpdateDeadline(*channel);
-      rack.waiting_channels.InsertAfter(nullptr, channel);
+      GetWaitingChannels(*channel).InsertAfter(nullptr, channel);
     } else if (channel->GetSchedulingClass() != scheduling_class) {
       MarkReady(channel);
     } else if (router_.CanSend(channel->destination().rack, scheduling_class)) {
@@ -357,7 +352,7 @@ void Ingress::SendClass(TrafficClass scheduling_class, ChannelQueue& blocked) {
         continue;
       }
       channel->Send();
-      FinishSend(channel, rack);
+      FinishSend(channel);
       if (channel->destination().rack != context_.config.id) overtaken_count = blocked.size();
     } else {
       channel->HandleBlockedSend();
@@ -368,8 +363,7 @@ void Ingress::SendClass(TrafficClass scheduling_class, ChannelQueue& blocked) {
   // A channel with more next hops can keep the only ones of another full for good.
   for (IngressChannel* channel = blocked.front(); overtaken_count-- > 0;
        channel = channel->next_ready) {
-    const Rack& rack = paths_[channel->destination().rack];
-    if (!channel->IsReadyToSend() || !rack.HasCapacity(context_.now)) continue;
+    if (!channel->IsReadyToSend() || !channel->HasRackCapacity()) continue;
     if (channel->SkipTurn(/*has_competitor=*/true)) continue;
     channel->Send();
     channel->FinishTurn();

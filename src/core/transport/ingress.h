@@ -105,8 +105,8 @@ class Ingress {
   using ChannelQueue = IntrusiveQueue<IngressChannel, &IngressChannel::next_ready>;
 
   struct RackChannels {
-    // Scheduled channels that wait for room in the rack's window.
-    ChannelQueue waiting_channels;
+    // Scheduled channels that wait for room in the rack's window for their class.
+    PerClass<ChannelQueue> waiting_channels;
     uint32_t channel_count = 0;
   };
   struct alignas(kCacheLineSize) Rack : RackChannels, RackPath {
@@ -194,15 +194,16 @@ class Ingress {
   // Call after anything that changes a channel.
   void Schedule(IngressChannel& channel);
   void UpdateDeadline(IngressChannel& channel);
-  // Call whenever the rack's window may have room.
-  void ResumeWaitingChannel(Rack& rack);
+  ChannelQueue& GetWaitingChannels(const IngressChannel& channel) {
+    return paths_[channel.destination().rack].waiting_channels[channel.traffic_class()];
+  }
   void ResumeDeferredRequests(RackId rack);
   void MarkReady(IngressChannel* channel) {
     ready_[channel->GetSchedulingClass()].PushBack(channel);
   }
   // Empties the class's ready queue, and appends to `blocked` the channels without an uplink.
   void SendClass(TrafficClass scheduling_class, ChannelQueue& blocked);
-  void FinishSend(IngressChannel* channel, Rack& rack);
+  void FinishSend(IngressChannel* channel);
   void EnqueueAcceptedPackets();
   void RunTimers();
   void ScanCustody();

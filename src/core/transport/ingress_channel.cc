@@ -97,7 +97,7 @@ void IngressChannel::Enqueue(Packet* packet) {
 size_t IngressChannel::GetMaxHeldSize(const Account& account) const {
   if (is_stalled() || (IsDraining() && !account.is_congested)) return SIZE_MAX;
   // A few racks that are short of CPU time must not stop the traffic to the others.
-  if (path_.window.is_late() && !context_.overload.is_fabric_overloaded()) return SIZE_MAX;
+  if (class_path_.window.is_late() && !context_.overload.is_fabric_overloaded()) return SIZE_MAX;
   const SwitchLimits& limits = context_.limits;
   const double scale = class_path_.delay.GetBufferScale(limits);
   if (scale == 1) return 0;
@@ -293,7 +293,7 @@ void IngressChannel::Transmit(Packet& packet) {
   if (packet.packet_count > 1 && TryTransmitParts(packet)) return;
   // The egress ToR has accepted no copy and never will, so a placeholder takes the sequence.
   if (packet.largest_packet_size() > egress_mtu_) CommitPlaceholder(*context_.custody, packet);
-  path_.window.RecordSent(context_.now);
+  class_path_.window.RecordSent(context_.now);
   RecordTransmission(packet, packet.ip_size);
   // The previous copy has not left this switch yet, and stands in for a new one.
   if (packet.reference_count > 1) return;

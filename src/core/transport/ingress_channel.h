@@ -99,6 +99,8 @@ class IngressChannel {
   [[nodiscard]] bool IsIdle() const {
     return !has_packets() && give_up_timer_.state() != State::kExpired;
   }
+  // In the RackWindow of its class.
+  [[nodiscard]] bool HasRackCapacity() const { return class_path_.HasCapacity(context_.now); }
   [[nodiscard]] bool IsReadyToSend() const { return GetSendTime() <= context_.now; }
   // When HandleTimers has work, or pacing makes the channel ready to send.
   [[nodiscard]] TimePoint GetDeadline() const;
@@ -255,8 +257,7 @@ class IngressChannel {
             GetPendingParts(packet) != 0);
   }
   [[nodiscard]] bool CanResend() const {
-    return window_.GetSendTime() <= context_.now && path_.HasCapacity(context_.now) &&
-           CanUseUplink();
+    return window_.GetSendTime() <= context_.now && HasRackCapacity() && CanUseUplink();
   }
   void Transmit(Packet& packet);
   // For each copy or part of `size` bytes.

@@ -60,15 +60,15 @@ void IngressChannel::HandleAck(const Ack& ack) {
 
   const ReportEnds ends = GetReportEnds(ack);
   const uint64_t timed_end = std::exchange(described_end_, ends.described);
-  const uint32_t flight_count = path_.window.flight_count();
+  const uint32_t flight_count = class_path_.window.flight_count();
   bool has_received = MarkReceivedPackets(ack, timed_end);
   if (ack.partial_run_count > 0) has_received |= MarkReceivedParts(ack);
   if (ack.arrival_count > 0) {
     const bool is_marked =
         is_remote() && (ack.has_overload_mark || context_.overload.is_overloaded());
-    path_.window.RecordReport(flight_count - path_.window.flight_count(), is_marked,
-                              context_.now - echoed_send_time,
-                              class_path_.delay.GetTargetRoundTrip(), context_.now);
+    class_path_.window.RecordReport(flight_count - class_path_.window.flight_count(), is_marked,
+                                    context_.now - echoed_send_time,
+                                    class_path_.delay.GetTargetRoundTrip(), context_.now);
   }
   const bool has_resolved = ReleaseResolvedPackets(ack, ends.resolved);
   // News of earlier copies must not postpone the request for one that is still missing.
@@ -206,7 +206,7 @@ void IngressChannel::HoldPacketsBehindLoss() {
 void IngressChannel::SetSendState(Packet& packet, SendState state) {
   if (packet.send_state == SendState::kInFlight) {
     window_.RecordLeftFabric(divided_runs_ == nullptr ? packet.ip_size : EndFlight(packet));
-    path_.window.RecordLeftFabric();
+    class_path_.window.RecordLeftFabric();
   }
   if (divided_runs_ != nullptr && state == SendState::kReceived) EraseDividedRun(packet);
   packet.send_state = state;
@@ -296,7 +296,7 @@ void IngressChannel::RecordRoute(RouteStatus route) {
 void IngressChannel::HoldOverduePackets() {
   TimePoint wait_start = give_up_timer_.progress_time();
   if (!sent_.empty()) wait_start = std::max(wait_start, sent_.front()->state_time);
-  const bool is_waiting = !sent_.empty() || IsRackSilent() || !path_.HasCapacity(context_.now);
+  const bool is_waiting = !sent_.empty() || IsRackSilent() || !HasRackCapacity();
   if (!is_waiting || context_.overload.is_fabric_overloaded()) wait_start = context_.now;
   const TimePoint overdue_time = wait_start + loss_timer_.GetReportTimeout();
   if (context_.now >= overdue_time) {

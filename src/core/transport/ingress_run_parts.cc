@@ -77,7 +77,7 @@ bool IngressChannel::TryTransmitParts(Packet& run) {
   }
   RunPartSet pending_parts = GetPendingParts(run);
   if (state->flight_parts == 0) {
-    path_.window.RecordSent(context_.now);
+    class_path_.window.RecordSent(context_.now);
     if ((pending_parts & state->sent_parts) != 0) path_.run_limit.RecordLoss();
   }
   do {

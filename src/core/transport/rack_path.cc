@@ -18,8 +18,11 @@ constexpr int kRequestBackoffPeriods = 256;
 }  // namespace
 
 void RackPath::CreateClassPath(TrafficClass traffic_class) {
-  other_paths_[traffic_class] = std::make_unique<ClassPath>(
-      ClassPath{PathDelay(limits_), {}, {limits_, common_reorder_windows_[traffic_class]}});
+  other_paths_[traffic_class] =
+      std::make_unique<ClassPath>(ClassPath{RackWindow(common_window_),
+                                            PathDelay(limits_),
+                                            {},
+                                            {limits_, common_reorder_windows_[traffic_class]}});
   if (answered_incarnation != 0)
     other_paths_[traffic_class]->delay.RecordAnswer(GetLatestDelay().GetNominalRoundTrip());
 }

@@ -13,8 +13,13 @@
 namespace suvi {
 
 // One class's view of the paths to a rack. It waits in other queues than the other classes, so it
-// shares no estimate or timer with them.
+// shares no estimate, window or timer with them.
 struct ClassPath {
+  [[nodiscard]] bool HasCapacity(TimePoint now) const {
+    return window.HasCapacity(now, delay.GetTargetRoundTrip());
+  }
+
+  RackWindow window;
   PathDelay delay;
   RequestBudget request_budget;
   ReorderWindow reorder_window;
@@ -29,15 +34,18 @@ struct ClassPath {
 struct RackPath {
   RackPath(const SwitchLimits& limits, RackWindow::Common& common_window,
            PerClass<ReorderWindow::Common>& common_reorder_windows)
-      : window(common_window),
-        default_path_{PathDelay(limits), {}, {limits, common_reorder_windows[kDefaultClass]}},
+      : default_path_{RackWindow(common_window),
+                      PathDelay(limits),
+                      {},
+                      {limits, common_reorder_windows[kDefaultClass]}},
         limits_(limits),
+        common_window_(common_window),
         common_reorder_windows_(common_reorder_windows) {}
 
   // The bytes at the start of the object that traffic of the default class uses.
   static constexpr size_t GetFootprint() {
     return sizeof(RackPath) - sizeof(other_paths_) - sizeof(request_time_) -
-           sizeof(request_delay_) - sizeof(removal_time_) - 2 * sizeof(void*);
+           sizeof(request_delay_) - sizeof(removal_time_) - 3 * sizeof(void*);
   }
 
   // Creates it at the class's first use.
@@ -71,9 +79,6 @@ struct RackPath {
   void RecordAnswer(Incarnation incarnation, TrafficClass traffic_class, TimePoint send_time,
                     const SwitchContext& context);
 
-  [[nodiscard]] bool HasCapacity(TimePoint now) const {
-    return window.HasCapacity(now, GetLatestDelay().GetTargetRoundTrip());
-  }
   // Returns `route`, or kNone if the rack has been silent for retention_timeout. Its links took
   // give_up_timeout of that to be removed.
   [[nodiscard]] RouteStatus GetRoute(RouteStatus route, TimePoint now) const {
@@ -88,7 +93,6 @@ struct RackPath {
   }
   [[nodiscard]] bool is_trusted() const { return route_status == RouteStatus::kTrusted; }
 
-  RackWindow window;
   // Until then, the latest answer allows first transmissions whatever the route and `is_silent`.
   TimePoint answer_deadline = TimePoint::min();
   // Until then, it allows those of packets that were accepted by answer_deadline. The two differ if
@@ -132,6 +136,7 @@ struct RackPath {
   // Since when the route has been kSilent or kNone, or kNever.
   TimePoint removal_time_ = kNever;
   const SwitchLimits& limits_;
+  RackWindow::Common& common_window_;
   PerClass<ReorderWindow::Common>& common_reorder_windows_;
 };
 

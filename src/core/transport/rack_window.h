@@ -7,10 +7,10 @@
 
 namespace suvi {
 
-// Limits the copies that all channels to one rack have in the fabric, while switches on the way are
-// short of CPU time; see journal/overload-service-limits.md. A channel's own window cannot do that:
-// sparse traffic has one packet in each of thousands of channels. It counts copies, since the CPU
-// time for one hardly depends on its size.
+// Limits the copies that the channels of one class to one rack have in the fabric, while switches
+// on the way are short of CPU time; see journal/overload-service-limits.md. A channel's own window
+// cannot do that: sparse traffic has one packet in each of thousands of channels. It counts copies,
+// since the CPU time for one hardly depends on its size.
 //
 // A report is *late* if it is marked with kOverloadFlag and its round trip exceeds a target. From
 // the first one on, the window moves in each round trip to what the rack served in the target time,

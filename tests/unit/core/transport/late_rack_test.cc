@@ -118,6 +118,29 @@ TEST(LateRackTest, ChannelsTakeEqualTurnsInTheWindow) {
   EXPECT_LT(most, 1.1 * static_cast<double>(fewest));
 }
 
+// The default class's copies wait in a remote queue, so the rack sends no report.
+TEST(LateRackTest, UnreportedCopiesOfOneClassDelayNoOtherClass) {
+  TorPair tors(8);
+  tors.OfferPackets(200);
+  tors.RunPeriods(20, 1, 0);
+  tors.fifo.clear();
+  std::vector<uint8_t> packet(kPacketSize);
+  packet[0] = 0x45;
+  packet[8] = 64;
+  SetIpSize(packet.data(), packet.size());
+  for (int count = 0; count < 3; ++count) {
+    tors.ingress.ingress.AcceptPacket(1, IpPacket::Parse(packet).value(), /*flow_hash=*/2, {1, 0},
+                                      kControlClass);
+  }
+  tors.ingress.Poll();
+  EXPECT_EQ(std::ranges::count_if(tors.fifo,
+                                  [](const Record& record) {
+                                    return ParseRecord(record).is_data() &&
+                                           ParseRecord(record).traffic_class() == kControlClass;
+                                  }),
+            3);
+}
+
 TEST(LateRackTest, PortThatCanBePausedHoldsWhatItDeliversInTwoRoundTrips) {
   TorPair tors(kMaxHostsPerRack);
   tors.ingress.ingress.SetPausable(0, true);
