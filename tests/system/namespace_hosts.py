@@ -98,6 +98,20 @@ def create_namespace():
         subprocess.run(["ip", "netns", "delete", name], check=True)
 
 
+@contextlib.contextmanager
+def create_mount_namespace(fabric, tmpfs_size):
+    """Yields the command prefix and the root of a mount namespace with its own /dev/shm."""
+    script = f"mount -t tmpfs -o size={tmpfs_size} tmpfs /dev/shm && echo && exec cat"
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline()
+        prefix = ("nsenter", "--mount", f"--target={process.pid}", f"--wd={fabric.directory}")
+        try:
+            yield prefix, f"/proc/{process.pid}/root"
+        finally:
+            fabric.run("down", prefix=prefix)
+
+
 def run_ip(namespace, *commands):
     """Runs `commands` with `ip` in `namespace`, and returns their output."""
     return subprocess.run(["ip", "-netns", namespace, "-batch", "-"], input="\n".join(commands),

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from harness import SUVI, Fabric, StreamClient, assert_delivery, wait_until
-from namespace_hosts import REQUIRES_ROOT
+from namespace_hosts import REQUIRES_ROOT, create_mount_namespace
 
 SHAPE = {"pods": 1, "aggs_per_pod": 1, "link_rate": "100Mbit"}
 SETTINGS = {"hold_timeout": "60s"}
@@ -67,20 +67,6 @@ def test_second_process_of_a_switch_changes_nothing(start_fabric):
     assert result.returncode == 3 and "lock" in result.stderr
     receiver = fabric.connect_host(2)
     assert [receiver.receive_udp() for _ in range(5)] == [b"held"] * 5
-
-
-@contextlib.contextmanager
-def create_mount_namespace(fabric, tmpfs_size):
-    """Yields the command prefix and the root of a mount namespace with its own /dev/shm."""
-    script = f"mount -t tmpfs -o size={tmpfs_size} tmpfs /dev/shm && echo && exec cat"
-    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script], stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE) as process:
-        assert process.stdout.readline()
-        prefix = ("nsenter", "--mount", f"--target={process.pid}", f"--wd={fabric.directory}")
-        try:
-            yield prefix, f"/proc/{process.pid}/root"
-        finally:
-            fabric.run("down", prefix=prefix)
 
 
 def query_in_namespace(fabric, prefix, command):
