@@ -13,3 +13,14 @@
 | Drop TCP without ECN whenever it waits | A new loss for sockets that could be paused |
 | The shared queues of UDP | A forwarded connection's window would wait in front of UDP |
 | The ToR marks delayed flows, and only those leave the class's queue | It would also isolate flows to one destination, but needs a third choice that must keep order |
+
+## Measured cost
+Of this fix and the others of the TAP ports together, alternately with 0.5.0 on three cores of a busy virtual machine, of whose time 1% was stolen. Medians and ranges:
+
+| | 0.5.0 | Now |
+|---|---|---|
+| `tcp_throughput.py`, Gbit/s, 5 trials | 6.8 (6.5 to 8.0) | 7.1 (5.7 to 7.5) |
+| Median TCP echo beside 32 TCP flows at 100 Mbit/s, ms, 3 trials | 1.6 (1.4 to 1.6) | 1.5 (1.5 to 1.8) |
+| Median ping beside 128 TCP flows, ms | 1.27 (1.25 to 1.38) | 1.29 (1.26 to 1.36) |
+| Median ping to the destination of 4 UDP elephants, ms | 1.56 (1.37 to 1.68) | 1.70 (1.49 to 1.77) |
+| Descriptors of a port's queues and map, in the ToR and in each holder | 25 | 33 |

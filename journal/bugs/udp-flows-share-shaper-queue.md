@@ -8,3 +8,6 @@
 - **Failed attempt:** the same choice for each flow, in c934f4ec. The small flow took 3.9 ms. But 50 sockets with a slow destination paused all 13 queues, and another destination got none of 40 datagrams in 15 s. The table that later fragments would also need was therefore not built.
 - **Not built:** an extra queue for a flow's only packet. The flow's next packet would have to wait in the ToR until that one is read, and a count that lags after a kill or a drop would stop the flow for good. More queues only move the limit.
 - **Test:** `test_udp_flows_with_one_destination_use_several_queues` and `test_waiting_udp_flows_with_different_destinations_use_different_queues`, expected failures. `test_slow_destination_delays_no_other_destination_or_protocol` guards the conflict.
+- **Considered again, and not built:** one express queue for any flow with nothing pending. If a flow may put a second packet there, an elephant never leaves it, and takes other destinations' flows into its pause. If it may not, the ToR must know that the express queue is
+  empty before it passes on any other frame, and neither an empty ring nor a count proves that. Both risk order or isolation for a wait of 30 ms. Splitting a destination by a hash of the ports would satisfy the test, and leave a small flow behind an elephant.
+- **TCP** [has the same limit](tcp-backlog-stops-other-destinations.md) from ten destinations on: `test_waiting_tcp_flows_with_different_destinations_use_different_queues`.

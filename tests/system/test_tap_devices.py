@@ -65,12 +65,23 @@ def test_down_disables_the_offloads_of_a_device_that_stays(make_fabric):
         assert not has_checksum_offload(device_name)
 
 
-def test_existing_device_gets_the_documented_queue_length(make_fabric) -> None:
+@pytest.mark.parametrize("has_own_qdisc", [False, True])
+def test_existing_device_keeps_its_own_qdisc_or_gets_its_default_back(
+        make_fabric, has_own_qdisc: bool) -> None:
+    def read_device() -> tuple[str, int]:
+        [device] = json.loads(subprocess.check_output(["ip", "-json", "link", "show", device_name]))
+        return device["qdisc"], device["txqlen"]
+
     fabric = make_fabric()
     with create_tap_port(fabric) as device_name:
+        subprocess.run(["ip", "link", "set", device_name, "up", "txqueuelen", "700"], check=True)
+        if has_own_qdisc:
+            subprocess.run(["tc", "qdisc", "add", "dev", device_name, "root", "htb"], check=True)
+        former_state = read_device()
         fabric.start()
-        [device] = json.loads(subprocess.check_output(["ip", "-json", "link", "show", device_name]))
-        assert device["txqlen"] == 4096
+        assert read_device() != former_state
+        fabric.stop()
+        assert read_device() == (("htb", 4096) if has_own_qdisc else former_state)
 
 
 def test_multi_queue_device_is_refused_with_that_cause(make_fabric):

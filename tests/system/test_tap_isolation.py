@@ -1,6 +1,7 @@
 """Senders of one TAP host that exceed its link lose nothing, and stop no other destination."""
 
 import contextlib
+import functools
 import socket
 import subprocess
 
@@ -8,7 +9,7 @@ import pytest
 
 from graph_fabric import SWITCHES, start_graph, write_graph
 from harness import SUVI
-from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, run_ip
+from namespace_hosts import REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace, run_ip
 from namespace_sockets import open_socket, open_udp_socket, receive_numbers, send_numbers
 from tap_faults import add_routed_container, assert_no_loss_is_counted, read_qdiscs
 
@@ -86,6 +87,41 @@ def test_tcp_backlog_for_a_slow_destination_stops_no_other_tcp(make_fabric) -> N
             assert server.recv(1) == b"x"
         assert read_qdiscs(namespace)["root"]["qlen"] > 0
     assert_no_loss_is_counted(fabric)
+
+
+@pytest.mark.parametrize("has_flood", [False, True])
+def test_sockets_of_a_device_that_existed_before_lose_nothing(make_fabric, has_flood: bool) -> None:
+    count = 25_000
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}], defaults={"link_rate": "200Mbit"},
+                hosts=[{"host": 0, "prefixes": ["10.0.0.0/24"]}])
+    with contextlib.ExitStack() as stack:
+        namespace = stack.enter_context(create_namespace())
+        run_ip(namespace, "link set dev lo up", "tuntap add tap0 mode tap",
+               "link set dev tap0 addrgenmode none", "link set dev tap0 up")
+        prefix = ("nsenter", f"--net=/run/netns/{namespace}")
+        fabric.run = functools.partial(fabric.run, prefix=prefix)
+        stack.callback(delattr, fabric, "run")
+        stack.callback(fabric.stop)
+        fabric.run("up", fabric.topology)
+        host = fabric.query("status")["hosts"][0]
+        run_ip(namespace, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
+               f"route add default via {host['gateway_ip']}")
+        [address] = add_namespaces(fabric, 1)
+        receiver = stack.enter_context(open_udp_socket(get_namespace(fabric, 1)))
+        sender = stack.enter_context(open_socket(namespace))
+        container = stack.enter_context(add_routed_container(namespace))
+        flooder = stack.enter_context(open_socket(container))
+        fabric.run("fault", "pause", "tor-0")
+        for _ in range(count * has_flood):
+            flooder.sendto(bytes(1400), (address, 9))
+        send_numbers(sender, address, range(count))
+        fabric.run("fault", "resume", "tor-0")
+        assert receive_numbers(receiver, count) == list(range(count))
+        refusals = fabric.get_totals()["refused"]
+        # The flood was read and dropped, and so did not keep the socket's frames waiting.
+        assert refusals.pop("tap_overflow") > 0 or not has_flood
+        assert not any(refusals.values())
 
 
 def test_tap_port_works_in_a_user_namespace(make_fabric) -> None:

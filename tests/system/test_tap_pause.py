@@ -222,20 +222,28 @@ def test_port_follows_a_device_that_has_moved_to_another_namespace(
         assert "tap0" in run_ip(namespace, "link show")
 
 
+def move_device_beside_paused_tor(fabric: Fabric, namespace: str, container: str) -> list[dict]:
+    """Starts `fabric` in `namespace`, configures tap0 in `container`, and returns the hosts."""
+    run_ip(namespace, "link set dev lo up")
+    fabric.run("up", fabric.topology, prefix=("nsenter", f"--net=/run/netns/{namespace}"))
+    hosts = fabric.query("status")["hosts"]
+    address, gateway = hosts[0]["ip"], hosts[0]["gateway_ip"]
+    fabric.run("fault", "pause", "tor-0")
+    run_ip(namespace, f"link set dev tap0 netns {container} up")
+    run_ip(container, f"address add {address} peer {gateway} dev tap0",
+           f"neighbor replace {gateway} lladdr {hosts[0]['gateway_mac']} dev tap0",
+           f"route add default via {gateway}")
+    return hosts
+
+
 def test_device_that_is_moved_up_keeps_its_first_packets_and_regains_its_qdiscs(
         make_fabric) -> None:
     fabric = make_fabric()
     write_graph(fabric, taps=[{"host": 0, "device": "tap0"}], defaults={"link_rate": "100Mbit"})
     with (create_namespace() as namespace, create_namespace() as container,
           open_blocking_socket(container) as sender):
-        run_ip(namespace, "link set dev lo up")
-        fabric.run("up", fabric.topology, prefix=("nsenter", f"--net=/run/netns/{namespace}"))
-        host, peer = fabric.query("status")["hosts"][0], fabric.connect_host(1)
-        fabric.run("fault", "pause", "tor-0")
-        run_ip(namespace, f"link set dev tap0 netns {container} up")
-        run_ip(container, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
-               f"neighbor replace {host['gateway_ip']} lladdr {host['gateway_mac']} dev tap0",
-               f"route add default via {host['gateway_ip']}")
+        move_device_beside_paused_tor(fabric, namespace, container)
+        peer = fabric.connect_host(1)
         if read_qdiscs(container, "tap0")[":1"]["kind"] != "pfifo_fast":
             pytest.skip("the machine's default qdisc can drop a packet for its delay")
         with concurrent.futures.ThreadPoolExecutor(1) as pool:
@@ -245,6 +253,18 @@ def test_device_that_is_moved_up_keeps_its_first_packets_and_regains_its_qdiscs(
                 assert int.from_bytes(peer.receive_udp(), "big") == number
         wait_until(lambda: "5500:20" in read_qdiscs(container, "tap0")
                    and read_qdiscs(container, "tap0")["5500:20"]["handle"] != "0:")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a moved device has the kernel's default qdiscs until its ToR acts")
+def test_device_that_is_moved_up_beside_a_paused_tor_holds_a_large_send_buffer(make_fabric) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
+    with (create_namespace() as namespace, create_namespace() as container,
+          open_socket(container) as sender):
+        _, destination = move_device_beside_paused_tor(fabric, namespace, container)
+        send_numbers(sender, destination["ip"], range(30_000), size=4)
+        assert read_qdiscs(container, "tap0")["root"]["qlen"] >= 30_000 - 16_384
 
 
 def test_port_finds_a_device_that_is_renamed_as_it_moves(make_fabric) -> None:

@@ -184,6 +184,18 @@ def test_waiting_udp_flows_with_different_destinations_use_different_queues(
     assert len(list_used_queues(get_namespace(fabric, 0))) == destination_count
 
 
+@pytest.mark.parametrize("destination_count", [9, pytest.param(10, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the TCP of a class shares 9 queues"))])
+def test_waiting_tcp_flows_with_different_destinations_use_different_queues(
+        fabric: Fabric, destination_count: int) -> None:
+    add_namespaces(fabric, 0)
+    fabric.run("fault", "pause", "tor-0-0")
+    with open_socket(get_namespace(fabric, 0), socket.SOCK_RAW, socket.IPPROTO_TCP) as sender:
+        for index in range(destination_count):
+            sender.sendto(bytes(20), (f"10.7.1.{2 + index}", 0))
+    assert len(list_used_queues(get_namespace(fabric, 0))) == destination_count
+
+
 def test_burst_of_many_tcp_flows_delays_no_later_flow_in_the_host(start_fabric) -> None:
     fabric = start_fabric(link_rate="100Kbit", settings={"probe_period": "200ms"})
     add_namespaces(fabric, 0)

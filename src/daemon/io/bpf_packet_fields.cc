@@ -93,7 +93,7 @@ Program SkipUnlessRemaining(int size, std::initializer_list<Program> body) {
                SkipIfRegisters(BPF_REG_0, BPF_JLT, BPF_REG_1, body)});
 }
 
-Program StoreIpv4Fields(const HostAddresses& host) {
+Program StoreIpv4Fields(bool has_ipv6) {
   Program program = Join({StoreFrameBytes(kTypeOfService, BPF_B, kIp + offsetof(iphdr, tos)),
                           StoreFrameBytes(kProtocol, BPF_B, kIp + offsetof(iphdr, protocol)),
                           StoreFrameBytes(kDatagramId, BPF_H, kIp + offsetof(iphdr, id)),
@@ -104,7 +104,7 @@ Program StoreIpv4Fields(const HostAddresses& host) {
                           StoreVariable(kFragmentField, BPF_REG_0), LoadFrameBytes(BPF_B, kIp),
                           Combine(BPF_MOV, kOffset, BPF_REG_0), Compute(BPF_AND, kOffset, 15),
                           Compute(BPF_LSH, kOffset, 2), Compute(BPF_ADD, kOffset, kIp)});
-  if (!host.has_ipv6()) return program;
+  if (!has_ipv6) return program;
   program = Join({program, StoreConstant(kIpv4Miss, 0)});
   for (int word = 0; word < kAddressWordCount; ++word) {
     program = Join({program, StoreVariable(kSourceWords + word, BPF_REG_0),
@@ -209,16 +209,16 @@ Program SkipUnlessFragment(std::initializer_list<Program> body) {
   return Join({LoadVariable(BPF_REG_0, kFragmentField), SkipIf(BPF_REG_0, BPF_JEQ, 0, body)});
 }
 
-Program SkipUnlessIpPacket(const HostAddresses& host, std::initializer_list<Program> body) {
+Program SkipUnlessIpPacket(bool has_ipv6, std::initializer_list<Program> body) {
   const auto store_fields = [](uint16_t ether_type, size_t frame_size, const Program& program) {
     return SkipIfShorter(frame_size, {LoadFrameBytes(BPF_H, kEtherTypeOffset),
                                       SkipIf(BPF_REG_0, BPF_JNE, ether_type, {program})});
   };
   return Join({Compute(BPF_MOV, kOffset, 0),
-               store_fields(kIpv4EtherType, kIpv4End, StoreIpv4Fields(host)),
-               host.has_ipv6() ? SkipIf(kOffset, BPF_JNE, 0,
-                                        {store_fields(kIpv6EtherType, kIpv6End, StoreIpv6Fields())})
-                               : Program(),
+               store_fields(kIpv4EtherType, kIpv4End, StoreIpv4Fields(has_ipv6)),
+               has_ipv6 ? SkipIf(kOffset, BPF_JNE, 0,
+                                 {store_fields(kIpv6EtherType, kIpv6End, StoreIpv6Fields())})
+                        : Program(),
                SkipIf(kOffset, BPF_JEQ, 0, {StorePorts(), Join(body)})});
 }
 

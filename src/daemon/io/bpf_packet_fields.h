@@ -49,7 +49,7 @@ enum PacketVariable : int {
 
 // Stores these variables and the classifier's and runs `body`, if PacketFields::Read has a result
 // and the host has the packet's family. Overwrites the registers 0 to 5 and 8.
-Program SkipUnlessIpPacket(const HostAddresses& host, std::initializer_list<Program> body);
+Program SkipUnlessIpPacket(bool has_ipv6, std::initializer_list<Program> body);
 Program SkipIfLaterFragment(std::initializer_list<Program> body);
 Program SkipUnlessFragment(std::initializer_list<Program> body);
 

@@ -38,7 +38,7 @@ DeviceRefresher::DeviceRefresher(const AddressPlan& addresses, HostLocation host
       log_(std::move(log)) {}
 
 bool DeviceRefresher::RefreshDevice(const std::function<bool()>& is_idle) {
-  if (is_owned_) RestoreQdiscs(is_idle);
+  if (is_owned_ || log_.is_adopted()) RestoreQdiscs(is_idle);
   if (!std::exchange(has_set_link_rate_, true)) SetLinkRate();
   RestoreNeighbors();
   return IsForwarding();

@@ -19,7 +19,7 @@ namespace suvi {
 class DeviceRefresher {
  public:
   // The device is in the calling thread's network namespace. `addresses` must outlive the object.
-  // Unless the device `is_owned`, only the index and the rate of `qdiscs` are used.
+  // Unless the device `is_owned` or adopted, only the index and the rate of `qdiscs` are used.
   DeviceRefresher(const AddressPlan& addresses, HostLocation host, const TapQdiscs& qdiscs,
                   bool is_owned, size_t frame_size, TakenFrameLog log);
 

@@ -94,7 +94,7 @@ bool TakenFrameLog::Settle(const SentFrameCounts& counts, bool is_synchronized) 
     StoreCount(taken_count, std::max(taken_count, counts.entered_counts[index]));
   }
   const uint64_t entered_count = counts.GetEnteredCount();
-  if (entered_count == settled_count_) return true;
+  if (entered_count == settled_count_ || is_adopted()) return true;
   // A state covers only frames of `counts` if no other had begun when it was read.
   const auto settle_choice = [&](SteeringChoice& choice) {
     const uint32_t state = LoadEnteredState(choice);
@@ -111,6 +111,13 @@ bool TakenFrameLog::Settle(const SentFrameCounts& counts, bool is_synchronized) 
     settled_count_ = entered_count;
   }
   return true;
+}
+
+bool TakenFrameLog::IsPausable(Bytes frame) const {
+  const std::optional<size_t> index = GetFlowSlotIndex(frame);
+  if (!index) return false;
+  SteeringChoice& slot = value_->flow_slots[*index];
+  return (LoadCount(slot.state) | LoadCount(slot.left_state)) != 0;
 }
 
 uint64_t TakenFrameLog::CountPendingFrames(size_t queue_index) const {

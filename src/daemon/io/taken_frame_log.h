@@ -30,9 +30,17 @@ class TakenFrameLog {
   [[nodiscard]] uint64_t CountPendingFrames(size_t queue_index) const;
   [[nodiscard]] bool HasPendingFrames() const;
 
-  // See FrameCounterValue. Null without a counter.
+  // Whether the device is a user's, and has the fabric's qdisc.
+  [[nodiscard]] bool is_adopted() const { return value_ && value_->former_ring_length != 0; }
+  // For a frame of such a device; see LoadCountingFilter.
+  [[nodiscard]] bool IsPausable(Bytes frame) const;
+
+  // See FrameCounterValue. Both are null without a counter.
   [[nodiscard]] uint64_t* steering_hash() const {
     return value_ ? &value_->steering_hash : nullptr;
+  }
+  [[nodiscard]] uint64_t* former_ring_length() const {
+    return value_ ? &value_->former_ring_length : nullptr;
   }
 
  private:

@@ -120,7 +120,7 @@ void ConfigureNeighborQueues(const std::string& device_name) {
   }
 }
 
-// A user's device cannot be paused, so its ring takes what the host sends while the ToR is late.
+// If a user's device cannot be paused, its ring takes what the host sends while the ToR is late.
 void RaiseRingLength(const std::string& device_name) {
   const FileDescriptor control = OpenControlSocket();
   ifreq request = MakeDeviceRequest(device_name);
@@ -129,6 +129,13 @@ void RaiseRingLength(const std::string& device_name) {
       ioctl(control.get(), SIOCSIFTXQLEN, &request) != 0) {
     PrintWarning(fmt::format("cannot raise txqueuelen of {} to {}", device_name, kTapQueueLength));
   }
+}
+
+// Unlike SIOCSIFTXQLEN, this also serves the owner of a user namespace.
+void SetRingLength(RouteSocket& socket, int device_index, uint32_t length) {
+  socket.SendRequest(
+      RTM_SETLINK, NLM_F_ACK,
+      NetlinkRequest(ifinfomsg{.ifi_index = device_index}).AddAttribute(IFLA_TXQLEN, length));
 }
 
 void ConfigureNewDevice(const std::string& device_name, uint32_t mtu, const TapQdiscs& qdiscs,
@@ -142,10 +149,7 @@ void ConfigureNewDevice(const std::string& device_name, uint32_t mtu, const TapQ
   request.ifr_mtu = static_cast<int>(mtu);
   CheckSystemCall(ioctl(control.get(), SIOCSIFMTU, &request), "SIOCSIFMTU");
   RouteSocket socket;
-  // Unlike SIOCSIFTXQLEN, this also serves the owner of a user namespace.
-  socket.SendRequest(RTM_SETLINK, NLM_F_ACK,
-                     NetlinkRequest(ifinfomsg{.ifi_index = qdiscs.device_index})
-                         .AddAttribute(IFLA_TXQLEN, qdiscs.GetRingLength(can_move)));
+  SetRingLength(socket, qdiscs.device_index, qdiscs.GetRingLength(can_move));
   qdiscs.InstallIfMissing(socket, [] { return true; });
   CheckSystemCall(ioctl(control.get(), SIOCGIFFLAGS, &request), "SIOCGIFFLAGS");
   request.ifr_flags |= IFF_UP;
@@ -209,6 +213,35 @@ void AdoptDevice(const std::filesystem::path& run_directory, HostIndex host, Tap
   record = old_record;
 }
 
+// Makes a user's device pausable, unless it has a qdisc of the user's. That needs the counter,
+// which tells the frames of sockets from others.
+void AdoptQdisc(const TapDevice& device, Rate link_rate) try {
+  const TakenFrameLog log(device.counter);
+  if (!device.counter.is_open()) return;
+  const TapQdiscs qdiscs{device.location.index, 1, HasBackpressure(device.queues[0]), link_rate};
+  RouteSocket socket;
+  qdiscs.InstallIfMissing(socket, [] { return true; });
+  if (!qdiscs.IsInstalled(socket)) return;
+  if (!log.is_adopted()) {
+    *log.former_ring_length() =
+        1 + ReadAttribute<ifinfomsg, uint32_t>(
+                socket.SendRequest(RTM_GETLINK, 0, ifinfomsg{.ifi_index = qdiscs.device_index}),
+                IFLA_TXQLEN);
+  }
+  SetRingLength(socket, qdiscs.device_index, qdiscs.GetRingLength(/*can_move=*/true));
+} catch (const std::system_error& error) {
+  PrintWarning(fmt::format("a TAP device keeps its qdisc: {}", error.what()));
+}
+
+// Undoes that.
+void RestoreQdisc(int device_index, uint32_t counter_id) {
+  const TakenFrameLog log(OpenFrameCounter(counter_id));
+  if (!log.is_adopted()) return;
+  RouteSocket socket;
+  SetRingLength(socket, device_index, *log.former_ring_length() - 1);
+  TapQdiscs{.device_index = device_index}.RemoveIfInstalled(socket);
+}
+
 // While queues are added, the kernel takes the steering program's result modulo their number, which
 // would give a flow two queues. The frames of that time are dropped, and the port counts them.
 void AttachOtherQueues(const std::string& device_name, TapDevice& device) {
@@ -241,6 +274,7 @@ void RestoreUserDevice(const TapRecord& record) {
   const std::optional<std::string> name = FindName(location.index);
   if (!name) return;
   WaitForLastClose(location.index);
+  if (FindIndex(record.device_alias) != 0) RestoreQdisc(location.index, record.sent_counter_id);
   try {
     // A later user that reads frames without a VirtioHeader would get unfinished checksums.
     const FileDescriptor queue = AttachQueue(*name, 0);
@@ -384,14 +418,17 @@ TapDevice OpenTapDevice(const std::filesystem::path& run_directory, HostIndex ho
           fmt::format("open TAP device {}, which another program has open", name));
     }
     is_multi_queue = open_count.has_value();
-    device.queues.push_back(AttachQueue(
-        name, (record.is_owned ? kBackpressureFlag : 0) | (is_multi_queue ? IFF_MULTI_QUEUE : 0)));
+    device.queues.push_back(
+        AttachQueue(name, kBackpressureFlag | (is_multi_queue ? IFF_MULTI_QUEUE : 0)));
     ConfigureNeighborQueues(name);
-    if (!record.is_owned) RaiseRingLength(name);
     if (is_known) {
       device.counter = OpenFrameCounter(record.sent_counter_id);
     } else {
       AdoptDevice(run_directory, host, record, device);
+    }
+    if (!record.is_owned) {
+      AdoptQdisc(device, settings.link_rate);
+      if (!TakenFrameLog(device.counter).is_adopted()) RaiseRingLength(name);
     }
   }
   EnableOffloads(device.queues[0]);

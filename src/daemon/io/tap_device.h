@@ -72,7 +72,8 @@ TapDevice OpenTapDevice(const std::filesystem::path& run_directory, HostIndex ho
 // Deletes a device that the fabric has created, if it exists. Its descriptors report POLLERR.
 void DeleteTapDevice(const TapRecord& record);
 // Deletes the device and its namespace's name if the fabric created it. Otherwise no process may
-// have it open, and this turns its offloads off and deletes its PermanentNeighbors and programs.
+// have it open, and this turns its offloads off and deletes its PermanentNeighbors, qdisc and
+// programs.
 void ReleaseTapDevice(const TapRecord& record);
 
 }  // namespace suvi

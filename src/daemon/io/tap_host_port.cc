@@ -39,8 +39,8 @@ TapInputQueue::Limits GetQueueLimits(const SwitchConfig& config, Rate rate) {
 // A queue's backlog keeps the link busy until the kernel has refilled its ring, which can need
 // a new credit.
 TapQueueReader::Limits GetReadLimits(const SwitchConfig& config, Rate rate,
-                                     const TapProperties& properties) {
-  if (!properties.is_owned) return {};
+                                     const TapProperties& properties, bool is_adopted) {
+  if (!properties.is_owned && !is_adopted) return {};
   const auto frame_size = static_cast<double>(GetFrameSize(config));
   const Duration time = (properties.has_backpressure ? 2ms : 20ms) + 4 * config.batch_interval();
   const int min_frame_count = properties.has_backpressure ? 16 : 2 * kLeakDivisor;
@@ -85,7 +85,7 @@ HostIoState TapHostPort::OpenDevice(const TapRecord& record, const SwitchConfig&
   const NamespaceScope scope(device.location.namespace_file);
   // No process had the device open, so it has been dropping the host's packets anyway.
   state.is_connected =
-      CreateRefresher(config, port, device, device.location.index, TakenFrameLog(FileDescriptor()))
+      CreateRefresher(config, port, device, device.location.index, TakenFrameLog(device.counter))
           .RefreshDevice([] { return true; });
   state.device_statistics = QdiscDropReader(device.location.index, device.counter).ReadStatistics();
   state.device_properties = device.properties;
@@ -133,8 +133,9 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
       MakeDestinationFunction(config.addresses), config.classes);
   input_->SetRunPolicy(std::move(run_policy));
   if (!device_) return;
-  reader_.emplace(device_->queues, GetReadLimits(config, rate_, device_->properties), *input_,
-                  taken_frames_);
+  reader_.emplace(device_->queues,
+                  GetReadLimits(config, rate_, device_->properties, taken_frames_.is_adopted()),
+                  *input_, taken_frames_);
   // A named namespace's device has belonged to this port since its creation.
   loss_account_.emplace(
       storage_, device_->properties.device_id, device_->queues.size() > 1,
@@ -159,7 +160,8 @@ void TapHostPort::CreateMonitor(DeviceLocation location) {
   // The watch gets no notification of a move that has preceded it.
   if (!monitor_->watch.HasDevice()) return monitor_.reset();
   locate_interval_ = {};
-  if (device_->properties.is_owned && !device_->properties.has_backpressure) {
+  if ((device_->properties.is_owned || taken_frames_.is_adopted()) &&
+      !device_->properties.has_backpressure) {
     monitor_->credits.emplace(GetQdiscs(config_, storage_.port, *device_, location.index));
   }
 }
@@ -277,7 +279,7 @@ void TapHostPort::CountKernelDrops() {
   if (std::exchange(kernel_drop_count_, drop_count) < drop_count) monitor_->refresher.HandleDrop();
   if (monitor_->credits && statistics->queued_count > 0) {
     for (size_t index = 0; index < device_->queues.size(); ++index) {
-      if (!counts || taken_frames_.CountPendingFrames(index) > 0) {
+      if (device_->queues.size() == 1 || taken_frames_.CountPendingFrames(index) > 0) {
         monitor_->credits->RequestRenewal(index);
       }
     }

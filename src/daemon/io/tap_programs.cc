@@ -86,13 +86,6 @@ bpf::Program CountFrames(uint8_t base, size_t offset) {
                     bpf::UpdateAtomically(BPF_ADD, base, offset, BPF_REG_2)});
 }
 
-FileDescriptor LoadCountingFilter(const FileDescriptor& counter) {
-  return LoadProgram(BPF_PROG_TYPE_SOCKET_FILTER,
-                     {LoadMapAddress(BPF_REG_1, counter),
-                      CountFrames(BPF_REG_1, offsetof(SentFrameCounts, entered_counts)),
-                      LoadPacketField(BPF_REG_0, offsetof(__sk_buff, len))});
-}
-
 FileDescriptor LoadDroppingFilter() {
   return LoadProgram(BPF_PROG_TYPE_SOCKET_FILTER, {Compute(BPF_MOV, BPF_REG_0, 0)});
 }

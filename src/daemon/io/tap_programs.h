@@ -56,6 +56,8 @@ struct FrameCounterValue {
   std::array<uint64_t, kTapQueueCount> taken_counts{};
   // SteeringProgram::hash of the attached program.
   uint64_t steering_hash = 0;
+  // Of a user's device that has got the fabric's qdisc: its earlier txqueuelen plus 1.
+  uint64_t former_ring_length = 0;
   // Of the group that has last taken each queue.
   std::array<uint64_t, kTapQueueCount> queue_classes{};
   // The incomplete datagrams, with the class whose queues their first fragments have used.
@@ -75,8 +77,7 @@ std::optional<SentFrameCounts> ReadFrameCounter(const FileDescriptor& counter);
 // Adds the packet's frames to the count at `offset` from register `base`. Overwrites register 2.
 bpf::Program CountFrames(uint8_t base, size_t offset);
 
-// Both are for TUNSETFILTEREBPF. The first counts and passes each frame, and the second drops it.
-FileDescriptor LoadCountingFilter(const FileDescriptor& counter);
+// For TUNSETFILTEREBPF.
 FileDescriptor LoadDroppingFilter();
 
 // Attaches the program that keeps offered_count, and one with which the device accepts frames for

@@ -33,8 +33,8 @@ constexpr Duration kCreditTime = std::chrono::milliseconds(20);
 // In packets. The sockets' send buffers bound a queue. This length, that of 15,000 default buffers
 // with the smallest packets, only stops programs that close their sockets instead of blocking.
 constexpr uint32_t kFifoLength = 1 << 22;
-// Forwarded TCP has no socket, and can be a flood without a window.
-constexpr uint32_t kTcpFifoLength = 1 << 18;
+// Of a queue that can also get a flood without a socket: that of TCP, or a device's only one.
+constexpr uint32_t kMixedFifoLength = 1 << 18;
 // In bytes, of a token bucket's queue. The kernel's sum must not overflow.
 constexpr uint32_t kMaxQueueSize = 0xf000'0000;
 // A host can replace the root only with a handle that no qdisc has, so these avoid the usual ones.
@@ -125,7 +125,8 @@ bool OpenPlug(const TapQdiscs& qdiscs, RouteSocket& socket, size_t index) try {
 
 void AddFifo(const TapQdiscs& qdiscs, RouteSocket& socket, size_t index) {
   const bool is_unpaused = qdiscs.queue_count > 1 && index == kUnpausedQueue;
-  const uint32_t length = IsTcpQueue(index) ? kTcpFifoLength : kFifoLength;
+  const uint32_t length =
+      IsTcpQueue(index) || qdiscs.queue_count == 1 ? kMixedFifoLength : kFifoLength;
   socket.SendRequest(RTM_NEWQDISC, kReplaceFlags,
                      NetlinkRequest(AddressQueue(qdiscs, index))
                          .AddAttribute(TCA_KIND, QdiscKind{"pfifo"})
@@ -181,6 +182,17 @@ bool TapQdiscs::InstallIfMissing(RouteSocket& socket,
     if (can_add_plug) RenewCredit(socket, index, /*has_plug=*/true);
   }
   return true;
+}
+
+bool TapQdiscs::IsInstalled(RouteSocket& socket) const {
+  return QueryQdisc(socket, {.tcm_ifindex = device_index, .tcm_parent = TC_H_ROOT}).first ==
+         kRootHandle;
+}
+
+void TapQdiscs::RemoveIfInstalled(RouteSocket& socket) const {
+  if (!IsInstalled(socket)) return;
+  socket.SendRequest(RTM_DELQDISC, NLM_F_ACK,
+                     tcmsg{.tcm_ifindex = device_index, .tcm_parent = TC_H_ROOT});
 }
 
 bool TapQdiscs::RenewCredit(RouteSocket& socket, size_t index, bool has_plug) const {

@@ -1,5 +1,5 @@
-// The qdiscs of a TAP device that the fabric has created. They only hold packets, and so block
-// sockets; the ToR schedules. All functions throw std::system_error.
+// The qdiscs of a TAP device that the fabric has created or adopted. They only hold packets, and so
+// block sockets; the ToR schedules. All functions throw std::system_error.
 //
 // Linux before 7.2 has no IFF_BACKPRESSURE, and drops what a full ring cannot take. There the rings
 // are long, and each pausable queue has a token bucket that time does not fill. Its tokens are a
@@ -29,6 +29,9 @@ struct TapQdiscs {
   // step drops the packets of a device that is up, so it first asks `can_replace`. Returns false if
   // that has stopped it.
   bool InstallIfMissing(RouteSocket& socket, const std::function<bool()>& can_replace) const;
+  // Whether the root is the fabric's.
+  [[nodiscard]] bool IsInstalled(RouteSocket& socket) const;
+  void RemoveIfInstalled(RouteSocket& socket) const;
   // Fills a queue's token bucket, and keeps its packets. Returns whether the queue has a plug,
   // which the next call gets as `has_plug` to save a request.
   bool RenewCredit(RouteSocket& socket, size_t index, bool has_plug = false) const;

@@ -15,8 +15,8 @@ namespace suvi {
 
 // Frames that are not IP, neighbor discovery, and packets other than TCP that are charged to no
 // socket, such as forwarded ones. Nothing can be blocked for them, so the ToR always reads this
-// queue, and drops from its largest flows. It is also the only queue of a device that the user has
-// created.
+// queue, and drops from its largest flows. It is also the only queue of a user's device that
+// cannot be paused.
 inline constexpr size_t kUnpausedQueue = 0;
 // The first of one for each class. TCP slows down on ECN marks, so its backlog can be in the ToR,
 // where each flow has its turn. Further destinations take an empty one from kFirstSharedTcpQueue.

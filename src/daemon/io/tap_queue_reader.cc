@@ -69,8 +69,8 @@ size_t TapQueueReader::GetBacklogLimit(size_t layout_index) const {
 
 TapQueueSet TapQueueReader::GetReadableQueues() const {
   if (input_.has_kept_read()) return {};
-  const TapQueueSet yielding_queues = input_.GetYieldingQueues() >> first_layout_index_;
-  TapQueueSet queues = ready_queues_ & ~yielding_queues;
+  TapQueueSet queues = ready_queues_;
+  if (queues_.size() > 1) queues &= ~input_.GetYieldingQueues();
   for (uint64_t bits = queues.to_ulong(); bits != 0; bits &= bits - 1) {
     const size_t index = std::countr_zero(bits);
     const size_t layout_index = GetLayoutIndex(index);
@@ -111,7 +111,9 @@ bool TapQueueReader::ReadQueue(size_t index) {
   const std::optional<Bytes> frame = ReadRing(queues_[index], header, buffer);
   const TimePoint now = limits_.get_time();
   if (frame) {
-    const size_t frame_count = input_.Push(ParseHeader(header), *frame, now, layout_index);
+    const bool has_no_socket = log_.is_adopted() && !log_.IsPausable(*frame);
+    const size_t frame_count = input_.Push(ParseHeader(header), *frame, now,
+                                           has_no_socket ? kUnpausedQueue : layout_index);
     log_.AddRead(index, *frame, frame_count);
     Totals& totals = totals_[index];
     ++totals.read_count;

@@ -51,7 +51,8 @@ class TapQueueReader {
   TapQueueSet SelectEmptyQueues(TapQueueSet queues);
 
  private:
-  // The index in tap_queue_layout.h. The only queue of a pausable device is like that of TCP.
+  // The index in tap_queue_layout.h. The only queue of a pausable device is like that of TCP,
+  // but its frames without a socket count as those of kUnpausedQueue where the device tells.
   [[nodiscard]] size_t GetLayoutIndex(size_t index) const { return first_layout_index_ + index; }
   [[nodiscard]] size_t GetBacklogLimit(size_t layout_index) const;
   [[nodiscard]] TapQueueSet GetReadableQueues() const;

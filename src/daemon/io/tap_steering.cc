@@ -328,7 +328,8 @@ FileDescriptor LoadProgram(const FileDescriptor& counter, const HostAddresses& h
       {bpf::LoadMapAddress(kCounter, counter),
        CountFrames(kCounter, offsetof(FrameCounterValue, begun_count)),
        Compute(BPF_MOV, kQueue, kUnpausedQueue),
-       bpf::SkipUnlessIpPacket(host, {SkipUnlessPausable(Compute(BPF_MOV, kQueue, kTcpQueue))}),
+       bpf::SkipUnlessIpPacket(host.has_ipv6(),
+                               {SkipUnlessPausable(Compute(BPF_MOV, kQueue, kTcpQueue))}),
        SkipIf(kQueue, BPF_JNE, kUnpausedQueue, {EnterQueue(), bpf::Exit()}),
        SelectPausableQueue(host, classes), EnterQueue()});
 }
@@ -356,9 +357,22 @@ SteeringProgram LoadFirstSteeringProgram(const FileDescriptor& counter, const Ho
   return program;
 }
 
+FileDescriptor LoadCountingFilter(const FileDescriptor& counter) {
+  constexpr uint8_t kIsPausable = kQueue;
+  return bpf::LoadProgram(
+      BPF_PROG_TYPE_SOCKET_FILTER,
+      {bpf::LoadMapAddress(kCounter, counter), CountFrames(kCounter, kEnteredOffset),
+       bpf::SkipUnlessIpPacket(
+           /*has_ipv6=*/true,
+           {Compute(BPF_MOV, kIsPausable, 0), SkipUnlessPausable(Compute(BPF_MOV, kIsPausable, 1)),
+            StoreVariables(), AddressFlowSlot(BPF_REG_1, /*uses_ports=*/true),
+            StoreWord(BPF_REG_1, 0, kIsPausable)}),
+       LoadPacketField(BPF_REG_0, offsetof(__sk_buff, len))});
+}
+
 uint64_t HashSteeringProgram(const HostAddresses& host, const ClassPlan& classes) {
-  const Program program =
-      Join({bpf::SkipUnlessIpPacket(host, {}), bpf::Classify(classes, host.has_ipv6(), kClass)});
+  const Program program = Join({bpf::SkipUnlessIpPacket(host.has_ipv6(), {}),
+                                bpf::Classify(classes, host.has_ipv6(), kClass)});
   return HashStoredBytes(program.data(), std::span(program).size_bytes());
 }
 

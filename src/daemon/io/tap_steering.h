@@ -39,6 +39,9 @@ SteeringProgram LoadSteeringProgram(const FileDescriptor& counter, const HostAdd
 // result gives all packets the default class and a fixed queue.
 SteeringProgram LoadFirstSteeringProgram(const FileDescriptor& counter, const HostAddresses& host,
                                          const ClassPlan& classes);
+// For TUNSETFILTEREBPF, on a user's device. It counts and passes each frame. The state of its flow
+// slot then says whether the steering program would have given it a pausable queue.
+FileDescriptor LoadCountingFilter(const FileDescriptor& counter);
 // Differs for arguments that give different programs.
 uint64_t HashSteeringProgram(const HostAddresses& host, const ClassPlan& classes);
 
