@@ -28,8 +28,6 @@ pytestmark = REQUIRES_ROOT
 # For a longer run, set SUVI_TAP_SEEDS to their number.
 SEEDS = range(int(os.environ.get("SUVI_TAP_SEEDS", 4)))
 THREAD_COUNT = 3
-# Of each thread.
-DATAGRAM_COUNT = 4000
 TCP_SIZE = 2_000_000
 # The index of the socket, and the datagram's sequence number in it.
 HEADER = struct.Struct("!II")
@@ -39,14 +37,15 @@ MASQUERADE_RULES = ("add table ip nat; add chain ip nat out { type nat hook post
                     "100; }; add rule ip nat out ip saddr 10.0.0.0/24 masquerade")
 
 
-def send_datagrams(senders: dict[int, socket.socket], address: str, seed: float) -> dict[int, int]:
+def send_datagrams(senders: dict[int, socket.socket], address: str, max_size: int,
+                   seed: float) -> dict[int, int]:
     """Returns the number of datagrams that each socket has sent."""
     generator = random.Random(seed)
     counts = dict.fromkeys(senders, 0)
     indexes = list(senders)
-    while sum(counts.values()) < DATAGRAM_COUNT:
+    while sum(counts.values()) < (4000 if max_size > HEADER.size else 40_000):
         index = generator.choice(indexes)
-        size = generator.choice((HEADER.size, 300, 1400))
+        size = min(generator.choice((HEADER.size, 300, 1400)), max_size)
         senders[index].setsockopt(socket.IPPROTO_IP, socket.IP_TOS, generator.choice(SERVICES))
         for _ in range(generator.choice((1, 5, 50))):
             segment_count = generator.choice((1, 1, 1, 4))
@@ -150,8 +149,10 @@ def test_every_datagram_of_a_blocking_socket_arrives_once_and_in_order(make_fabr
                   for namespace in (source, container)]
         faults = list_faults(fabric, graph, source, Path(root, "dev/shm/filler"), generator)
         expected_counts = dict.fromkeys(range(socket_count), 0)
+        max_size = generator.choice((HEADER.size, 1400))
         results = [pool.submit(send_datagrams, dict(list(enumerate(senders))[index::THREAD_COUNT]),
-                               address, generator.random()) for index in range(THREAD_COUNT)]
+                               address, max_size, generator.random())
+                   for index in range(THREAD_COUNT)]
         for fault in generator.sample(faults, 4):
             fault()
         stop.set()

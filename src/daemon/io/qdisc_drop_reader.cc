@@ -56,6 +56,8 @@ std::optional<TransmitStatistics> QdiscDropReader::QueryStatistics(bool must_syn
   if (must_synchronize) WaitForTransmissions();
   statistics->is_synchronized = must_synchronize;
   statistics->sent_counts = sent_counts;
+  statistics->final_entered_count =
+      ReadFrameCounter(counter_).value_or(SentFrameCounts()).GetEnteredCount();
   statistics->dequeued_count = earlier_statistics.value_or(TransmitStatistics()).dequeued_count;
   return statistics;
 }

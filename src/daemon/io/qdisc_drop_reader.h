@@ -24,6 +24,8 @@ struct TransmitStatistics {
   bool has_xdp_program = false;
   // Only from a QdiscDropReader, which reads them before the other fields.
   std::optional<SentFrameCounts> sent_counts;
+  // SentFrameCounts::GetEnteredCount after the other fields, or zero.
+  uint64_t final_entered_count = 0;
   // The segments that the root qdisc has passed to the device, modulo 2^32. A QdiscDropReader
   // reads it before the other fields, and only if it has no `sent_counts`.
   std::optional<uint64_t> dequeued_count;

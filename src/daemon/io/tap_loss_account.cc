@@ -70,12 +70,14 @@ void TapLossAccount::AddStatistics(const TransmitStatistics& statistics,
   // The qdisc of a single-queue device comes before the count, and the host may have emptied it.
   const uint64_t waiting_count = is_multi_queue_ ? 0 : statistics.queued_count;
   if (!is_multi_queue_) state_.unqueued_count += qdisc_drop_count;
-  are_unqueued_frames_lost |= std::exchange(had_uncounted_backlog_, waiting_count > 0);
+  const bool had_backlog = std::exchange(had_uncounted_backlog_, waiting_count > 0);
   if (waiting_count > 0) return;
+  // That qdisc can have drained into the ring between the counts and the reading of its length.
+  const uint64_t entered_count = std::max(statistics.sent_counts->GetEnteredCount(),
+                                          had_backlog ? statistics.final_entered_count : 0);
   const uint64_t rest_count =
-      GetExcess(statistics.sent_counts->offered_count,
-                statistics.sent_counts->GetEnteredCount() + state_.unqueued_count);
-  if (are_unqueued_frames_lost) {
+      GetExcess(statistics.sent_counts->offered_count, entered_count + state_.unqueued_count);
+  if (are_unqueued_frames_lost || had_backlog) {
     state_.unqueued_count += GetExcess(rest_count, state_.diverted_count);
   } else {
     state_.diverted_count = rest_count;
