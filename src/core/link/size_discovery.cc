@@ -33,7 +33,8 @@ std::optional<SizeDiscovery::Query> SizeDiscovery::PollQuery() {
   const bool is_check_due =
       largest_sent_size_ > kMaxUncheckedSize && (has_waited || largest_sent_size_ > checked_size_);
   if ((is_awaiting_reply_ && !has_waited) || (!is_probing() && !is_check_due)) return std::nullopt;
-  is_awaiting_reply_ = true;
+  // A full queue that counts bytes drops large datagrams first, but also drops or delays queries.
+  if (std::exchange(is_awaiting_reply_, true) && probe_size_ == kMinSize) loss_count_ = 0;
   period_count_ = 0;
   const size_t sent_size = std::exchange(largest_sent_size_, 0);
   // The loss of a larger datagram says nothing about probe_size_.

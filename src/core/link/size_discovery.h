@@ -22,7 +22,7 @@ class SizeDiscovery {
   // Between checks of a size that has passed before, and before a query without reply is repeated.
   static constexpr int kCheckPeriods = 9;
   // Consecutive losses that fail a size. The RFC's 3 would fail 2% of the sizes at 25% loss.
-  // Failing kMinSize takes the link down, so that needs more.
+  // Failing kMinSize takes the link down, so that needs more, and a timely reply to each query.
   static constexpr int kMaxLossCount = 6;
   static constexpr int kMaxLossCountAtMinSize = 24;
   // After a search, the next larger size is tried at intervals that double up to this.

@@ -66,6 +66,15 @@ TEST_F(SizeDiscoveryTest, LinkWithoutAUsableSizeStaysDownUntilRepaired) {
   EXPECT_EQ(pair_.left->underlay_mtu(), 1500);
 }
 
+TEST_F(SizeDiscoveryTest, FullQueueThatAdmitsOnlySomeSmallDatagramsEndsNoSession) {
+  pair_.RunPeriods(10, 3000);
+  path_mtu_ = 400;
+  loss_fraction_ = 0.3;
+  pair_.RunPeriods(20'000, 3000);
+  EXPECT_TRUE(pair_.left->is_up());
+  EXPECT_EQ(pair_.left->connection.session_id(), 1);
+}
+
 TEST(SizeProbeTest, LargerTrafficDoesNotReplaceTheProbe) {
   SizeDiscovery discovery(9000);
   discovery.RecordSentSize(100);
