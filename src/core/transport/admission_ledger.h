@@ -120,7 +120,7 @@ class AdmissionLedger {
   // Whether the port's hold buffer is full, or a limit on its memory is about to pause it.
   [[nodiscard]] bool IsShortOfSpace(HostPortIndex index) const {
     const Port& port = ports_[index];
-    return port.held_size >= limits_.hold_buffer_size ||
+    return port.held_size >= ScaleHoldSize(port, limits_.hold_buffer_size) ||
            port.memory_size >= limits_.custody_memory_size / 8 * 7 ||
            (recovery_time_ >= limits_.max_recovery_time / 8 * 7 &&
             port.recovery_time >= reserved_recovery_time_ / 8 * 7);
@@ -208,8 +208,8 @@ class AdmissionLedger {
   void Hold(HostPortIndex index, TrafficClass traffic_class, Account& account,
             bool is_stalled = false, size_t max_held_size = SIZE_MAX) {
     Port& port = ports_[index];
-    const size_t capacity =
-        is_stalled ? limits_.stalled_hold_buffer_size : limits_.hold_buffer_size;
+    const size_t capacity = ScaleHoldSize(
+        port, is_stalled ? limits_.stalled_hold_buffer_size : limits_.hold_buffer_size);
     const size_t room = capacity - std::min(capacity, port.held_size);
     const size_t held_size = std::min({account.size, max_held_size, account.held_size + room});
     if (held_size > account.held_size)
@@ -234,9 +234,9 @@ class AdmissionLedger {
     const size_t record_size = context_.config.max_run_packet_count * limits_.host_mtu;
     // Each start would add to what followers have caused.
     if (HasSentSeveralClasses(index) && size < GetFollowerLimit()) return;
-    const bool has_excess = size + port.held_size >= limits_.ingress_buffer_size +
-                                                         limits_.stalled_hold_buffer_size +
-                                                         record_size;
+    const bool has_excess = size + port.held_size >=
+                            limits_.ingress_buffer_size +
+                                ScaleHoldSize(port, limits_.stalled_hold_buffer_size) + record_size;
     const size_t kept_size = has_excess
                                  ? limits_.ingress_buffer_size / 2
                                  : limits_.ingress_buffer_size + record_size - limits_.host_mtu;
@@ -247,7 +247,7 @@ class AdmissionLedger {
   // After HoldExcess, does the same for custody_memory_size, until the excess has left.
   void AllowExcessMemory() {
     for (Port& port : ports_) {
-      if (port.held_size > limits_.stalled_hold_buffer_size) {
+      if (port.held_size > ScaleHoldSize(port, limits_.stalled_hold_buffer_size)) {
         port.inherited_memory_limit = port.memory_size + limits_.custody_memory_size;
       }
     }
@@ -332,6 +332,20 @@ class AdmissionLedger {
     PerClass<Buffer> buffers;
   };
 
+  // An automatic hold buffer is in bytes, but beside an explicit ingress_buffer each packet is
+  // charged as a full one. Returns `size` in units of those charges, by the sizes of the slots.
+  [[nodiscard]] size_t ScaleHoldSize(const Port& port, size_t size) const {
+    if (limits_.min_charge == 0 || context_.config.settings.hold_buffer) return size;
+    constexpr size_t kSlotOverhead = sizeof(Packet) + sizeof(PacketRecord) + kStoredPacketOffset;
+    size_t packet_count = 0;
+    for (const Buffer& buffer : port.buffers) packet_count += buffer.packet_count;
+    if (packet_count == 0) return size;
+    const size_t slot_size = port.memory_size / packet_count;
+    const size_t packet_size =
+        std::max(slot_size - std::min(slot_size, kSlotOverhead), slot_size / 4);
+    return size * limits_.min_charge / std::clamp<size_t>(packet_size, 1, limits_.min_charge);
+  }
+
   // With flows that change their class, an ingress buffer has fewer bytes than this.
   [[nodiscard]] size_t GetFollowerLimit() const {
     return kFollowerFactor * limits_.ingress_buffer_size +
@@ -411,7 +425,8 @@ class AdmissionLedger {
                                : kDecayDivisor;
     const size_t decay = std::min(packet.charge / divisor + 1, account.held_size);
     SetHeldSize(port, buffer, account, std::min(account.held_size - decay, account.size));
-    if (port.held_size <= limits_.stalled_hold_buffer_size) port.inherited_memory_limit = 0;
+    if (port.held_size <= ScaleHoldSize(port, limits_.stalled_hold_buffer_size))
+      port.inherited_memory_limit = 0;
   }
 
   SwitchContext& context_;
