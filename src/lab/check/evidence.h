@@ -537,6 +537,8 @@ struct RunInfo {
   // Of the flow file; see digests.h. Each is 0 in a file that lacks the field.
   uint64_t workload_digest = 0;
   uint64_t dependency_digest = 0;
+  // False in the results of releases whose ToRs gave their packets up after a long downtime.
+  bool keeps_packets_after_downtime = false;
 };
 
 // What a merge keeps of one machine's result.

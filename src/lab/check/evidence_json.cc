@@ -105,7 +105,7 @@ SUVI_FIELDS(HostEvidence, flow_digest, offer_end, host_loads, packets, port_fail
             bucket_incomplete_flows, cancelled_flow_count, bucket_digests, first_ports,
             interrupted_flows, min_delays)
 SUVI_FIELDS(RunInfo, is_simulated, is_network_model, simulated_core_count, run_id, workload_digest,
-            dependency_digest)
+            dependency_digest, keeps_packets_after_downtime)
 SUVI_FIELDS(Evidence, info, fabric, hosts)
 SUVI_FIELDS(JobResult, name, flow_count, completed_count, start, finish, lower_bound, has_stages)
 

@@ -16,6 +16,11 @@ bool IsOpen(const std::vector<Interval>& intervals) {
   return !intervals.empty() && intervals.back().end == kOpenEnd;
 }
 
+bool IsFaultOfProcess(const PathChange& change, SwitchId id) {
+  const auto* fault = std::get_if<Fault>(&change.cause);
+  return fault != nullptr && !fault->is_link_fault() && fault->target == id;
+}
+
 // Opens an interval at `time`, or reopens the last one if it has not ended by then.
 void OpenInterval(std::vector<Interval>& intervals, Duration time) {
   if (intervals.empty() || intervals.back().end < time) intervals.push_back({time});
@@ -248,20 +253,19 @@ std::vector<Interval> OutageLog::ListDeathsSeenBySource(const FlowLoss& loss) co
   return intervals;
 }
 
-const OutageLog::SourceOutages& OutageLog::GetOutages(RackId source) {
-  const auto [entry, is_new] = source_outages_.try_emplace(source);
-  auto& [outages, long_outages] = entry->second;
-  if (!is_new) return entry->second;
-
+OutageLog::Outages OutageLog::FindOutages(RackId source, bool ignores_own_downtime) {
   // An outage lasts until the routes are back, which takes no longer than a failover.
   const Duration convergence_time = kFailoverPeriods * evidence_.probe_period();
-  outages.resize(crashes_.size());
+  Outages outages(crashes_.size());
   RackPaths paths(evidence_);
   // Indexed by RackId: until when unplanned pauses extend the last outage.
   std::vector<Duration> return_times(outages.size(), Duration::min());
   for (auto& [change, searches] : path_changes_) {
+    if (ignores_own_downtime && IsFaultOfProcess(change, source)) continue;
     paths.Apply(change);
-    const std::vector<bool> is_unreachable = searches.ListUnreachableRacks(paths, source);
+    const std::vector<bool> is_unreachable = ignores_own_downtime
+                                                 ? paths.ListUnreachableRacks(source)
+                                                 : searches.ListUnreachableRacks(paths, source);
     for (size_t rack = 0; rack < outages.size(); ++rack) {
       if (is_unreachable[rack]) {
         OpenInterval(outages[rack], change.interval.begin);
@@ -277,9 +281,24 @@ const OutageLog::SourceOutages& OutageLog::GetOutages(RackId source) {
       }
     }
   }
+  return outages;
+}
+
+const OutageLog::SourceOutages& OutageLog::GetOutages(RackId source) {
+  const auto [entry, is_new] = source_outages_.try_emplace(source);
+  auto& [outages, long_outages] = entry->second;
+  if (!is_new) return entry->second;
+
+  outages = FindOutages(source, /*ignores_own_downtime=*/false);
+  const bool has_returned = evidence_.info.keeps_packets_after_downtime &&
+                            final_stop_times_[source] == kOpenEnd &&
+                            std::ranges::any_of(path_changes_, [&](const auto& change) {
+                              return IsFaultOfProcess(change.first, source);
+                            });
+  long_outages = has_returned ? FindOutages(source, /*ignores_own_downtime=*/true) : outages;
+  const Duration convergence_time = kFailoverPeriods * evidence_.probe_period();
   // A ToR dates an outage from the last datagram before it, and a run can end as the ToR gives up.
   const Duration run_end = evidence_.fabric.duration + convergence_time + clock_error_;
-  long_outages = outages;
   for (std::vector<Interval>& intervals : long_outages) {
     std::erase_if(intervals, [&](const Interval& interval) {
       const Duration duration_without_path =

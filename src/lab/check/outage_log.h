@@ -20,7 +20,7 @@ struct LossCauses {
   bool ingress_state_loss = false;
   bool is_ingress_dead_at_end = false;
   bool egress_state_loss = false;
-  // The racks had no path, or a ToR did not run, for hold_timeout.
+  // The racks had no path, or the destination's ToR did not run, for hold_timeout.
   bool long_outage = false;
 };
 
@@ -77,6 +77,7 @@ class OutageLog {
                   RackId destination, Duration delay);
   // How long `source` can hold a packet without an outage.
   [[nodiscard]] Duration GetMaxHoldTime(RackId source) const;
+  Outages FindOutages(RackId source, bool ignores_own_downtime);
   const SourceOutages& GetOutages(RackId source);
   const Outages& GetLongOutages(RackId source) { return GetOutages(source).long_outages; }
   // Returns the stalls of the hosts of `destination` that lasted for hold_timeout.

@@ -323,7 +323,7 @@ RunResult RunFlows(const Fabric& fabric, const FlowTable& flows, const RunOption
   mallopt(M_MMAP_THRESHOLD, 4 << 20);
   options.on_evaluation();
   RunResult result = EvaluateRun(fabric.topology(), flows, std::move(records), std::move(evidence),
-                                 {.run_id = run_id});
+                                 {.run_id = run_id, .keeps_packets_after_downtime = true});
   WriteRunResult(result, flows, options.output_directory);
   return result;
 }

@@ -138,7 +138,8 @@ SimulationResult SimulateRun(SimulatedFabric& fabric, const FlowTable& flows,
                               {.is_simulated = true,
                                .is_network_model = model.is_ideal,
                                .simulated_core_count = model.cpu ? model.cpu->core_count : 0,
-                               .run_id = run_id});
+                               .run_id = run_id,
+                               .keeps_packets_after_downtime = true});
   return {std::move(run), std::move(records)};
 }
 

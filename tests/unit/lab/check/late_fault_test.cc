@@ -39,6 +39,20 @@ TEST_F(LateFaultTest, DeadSourceExemptsThePacketsThatItHolds) {
   ExpectOutcome(Outcome::kPass);
 }
 
+TEST(SourceDowntimeTest, ExemptsALossOnlyInTheResultOfAnEarlierRelease) {
+  for (const bool is_current : {false, true}) {
+    ScriptedRun run;
+    run.info.keeps_packets_after_downtime = is_current;
+    run.Start();
+    run.AddCompletedFlow(kInterPodFlow);
+    run.Inject("pause", "tor-0-0");
+    run.Advance(600);
+    run.Inject("resume", "tor-0-0");
+    run.LosePacket(0, LossReason::kHoldTimeout);
+    EXPECT_EQ(run.Finish().HasBrokenPromise(), is_current);
+  }
+}
+
 TEST_F(LateFaultTest, DeadDestinationHasNotLostItsState) {
   run.LosePacket(0, LossReason::kEgressRestart);
   run.Inject("kill", "tor-1-0");

@@ -303,12 +303,13 @@ class ScriptedRun {
   }
 
   RunResult Finish(const std::vector<FaultRecord>& process_faults = {}) {
-    return EvaluateRun(topology, flows, records, collector_->Finish(now(), process_faults), {});
+    return EvaluateRun(topology, flows, records, collector_->Finish(now(), process_faults), info);
   }
 
   Topology topology;
   FlowTable flows;
   HostRecords records;
+  RunInfo info;
   // Called at each reading of the action log, which then has a new topology if it returns true.
   std::function<bool()> has_topology_changed = [] { return false; };
 
