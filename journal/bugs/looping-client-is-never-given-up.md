@@ -7,3 +7,11 @@
 - **Failed attempts:** After two closes with unread frames, a client counted as connected only once it had read an ARP request. A model's independent test then lost 114 of 300 packets for a client that began to read after 3.2 s, and all 200 for one that stayed one gateway frame behind. It was undone: until a new client reads or leaves, nothing tells it from a looping one, so any rule that continues the absence drops packets of a connected host. Not built: taking a close with unread frames for no progress. Linux does not say how much was read, so a host that reads most of them would lose packets. No other rule can avoid that: a host that reads on its next connection gives the ToR the same inputs until then, and gets every packet that has waited.
 - **Cost:** The history does not outlive the ToR's process. A looping client that reads is a [slow destination](slow-destination-stops-sender.md).
 - **Test:** `GatewayTest.ConnectionEndsAnAbsenceAfterClientsLeftUnreadFrames`, `HostThatReadsButKeepsClosingWithUnreadFramesLosesNoOtherPacket` and `HostThatKeepsLeavingDuringTheArpWaitGetsItsPackets`; `KnownIssueTest.HostThatKeepsClosingWithUnreadFramesIsGivenUp`.
+
+## The client that reads nothing
+
+Once [expiry only permitted a drop](../expiry-permits-a-drop.md), the option that was not built became cheap. A write into a socket is no longer progress between two disconnections; only a read that the ToR has seen is. It sees one every 10 ms, and at a close with nothing unread.
+Packets that have waited for `hold_timeout` then make room for their port's other flows. A client whose reads all go unseen loses packets only in that case, or after 12 times as long.
+The first query of a blocked socket's fill had also counted as a read, in each new connection.
+
+The tests are `OutageBacklogTest.HostThatKeepsClosingWithUnreadFramesStopsNoOtherFlow` and `test_client_that_keeps_connecting_and_never_reads_stops_no_other_flow`.

@@ -1,8 +1,11 @@
 """Packets outlast hold_timeout unless their destination is known to be gone."""
 
+import contextlib
+import threading
 import time
 from collections.abc import Callable
 
+from graph_fabric import start_graph
 from harness import Fabric, StreamClient, assert_delivery, wait_until
 
 HOLD_TIMEOUT_S = 2
@@ -51,3 +54,46 @@ def test_tor_delivers_its_packets_after_a_long_downtime(make_fabric: Callable[[]
     assert [receiver.receive_udp() for _ in PAYLOADS] == PAYLOADS
     wait_until(lambda: fabric.get_totals()["in_custody"] == 0)
     assert fabric.get_totals()["confirmed"] == fabric.get_totals()["accepted"]
+
+
+def test_client_that_keeps_connecting_and_never_reads_stops_no_other_flow(
+        make_fabric: Callable[[], Fabric]) -> None:
+    fabric = start_graph(make_fabric(), switches={"tor-0": 2, "tor-1": 1}, links=["tor-0:tor-1"],
+                         settings={"hold_timeout": "1s", "hold_buffer": "4000"})
+    sender, bystander = fabric.connect_host(0), fabric.connect_host(1)
+    host = fabric.query("status")["hosts"][2]
+    frame = sender.build_udp_frame(host["ip"], bytes(1400))
+
+    def send_frames() -> None:
+        with contextlib.suppress(OSError):
+            for payload in PAYLOADS:
+                sender.send_udp(bystander.ip, payload)
+                for _ in range(300):
+                    sender.send_frame(frame)
+
+    def is_given_up() -> bool:
+        with contextlib.closing(StreamClient(host)):
+            time.sleep(0.2)
+        time.sleep(0.3)
+        return bool(fabric.get_totals()["dropped"]["host_disconnected"])
+
+    threading.Thread(target=send_frames, daemon=True).start()
+    wait_until(is_given_up)
+    assert [bystander.receive_udp() for _ in PAYLOADS] == PAYLOADS
+
+
+def test_permitted_source_gets_an_error_for_an_absent_host(
+        make_fabric: Callable[[], Fabric]) -> None:
+    fabric = start_graph(make_fabric(), hosts=[{"host": 0, "sources": ["10.9.0.0/16"]}],
+                         settings={"hold_timeout": "300ms"})
+    sender = fabric.connect_host(0)
+    sender.ip, address = "10.9.0.1", fabric.query("status")["hosts"][1]["ip"]
+
+    def is_dropped() -> bool:
+        sender.send_udp(address, b"")
+        return bool(fabric.get_totals()["dropped"]["host_disconnected"])
+
+    wait_until(is_dropped)
+    while (frame := sender.receive_frame())[12:14] != b"\x08\x00":
+        pass
+    assert frame[34:36] == b"\x03\x01"

@@ -62,6 +62,8 @@ void HostPort::ResetNeighbor() {
 void HostPort::SetConnected(bool is_connected) {
   if (is_connected == is_connected_) return;
   is_connected_ = is_connected;
+  // The kernel has taken all that was written to a TAP device.
+  if (!is_connected && is_coalescing_) egress_.RecordHostRead(index_);
   // Only a TAP device, whose port coalesces, stays attached through a crash of the ToR.
   if (!is_connected || !is_coalescing_) ResetNeighbor();
   // Packets wait for the next client's MAC address, but replies were meant for this client.
@@ -318,8 +320,7 @@ void HostPort::SendHostUnreachable(const Packet& packet) {
   if (!is_connected_) return;
   const auto cause = IpPacket::Parse(Bytes(packet.ip_packet(), packet.ip_size));
   // The last port inherits the packets of ports that were removed.
-  if (cause && context_.config.addresses.FindOwner(cause->source()) ==
-                   HostLocation{context_.config.id, index_}) {
+  if (cause && AcceptSource(cause->source())) {
     SendIcmpError(IcmpError::kHostUnreachable, *cause, neighbor_.mac());
   }
 }

@@ -62,7 +62,7 @@ struct Ack {
   bool is_sealed = false;
   // Counts the host port's connections and its written frames, of any channel. It wraps around.
   uint32_t progress_count = 0;
-  // The same for written packets and reads only.
+  // The same for reads only.
   uint32_t write_count = 0;
   // The same for connections only. It continues across restarts of the egress ToR, and is
   // reported as zero for a connected host.

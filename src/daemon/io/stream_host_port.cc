@@ -272,10 +272,13 @@ void StreamHostPort::BeginBatch(TimePoint now) {
     if ((events & POLLOUT) != 0) is_output_blocked_ = false;
     if ((events & (POLLHUP | POLLERR)) != 0) is_connected_ = false;
     // A close with unread data sets ECONNRESET.
-    has_read_to_end_ = (events & (POLLHUP | POLLERR)) == POLLHUP;
+    has_read_ = (events & (POLLHUP | POLLERR)) == POLLHUP;
   }
   if (const auto sample = std::exchange(unread_sample_, std::nullopt); sample && is_connected_) {
-    connections_.back().unread_packets.RemoveReadWrites(*sample);
+    UnreadPacketLog& log = connections_.back().unread_packets;
+    const uint64_t old_count = log.packet_count();
+    log.RemoveReadWrites(*sample);
+    has_read_ |= log.packet_count() < old_count;
     StoreUnreadCount();
   }
   if (listener_status_.may_have_connection) AcceptConnections(now);
@@ -307,6 +310,7 @@ void StreamHostPort::AcceptMainConnection(FileDescriptor socket) {
   commits.output_entry_id.Set(connections_.back().entry.id());
   is_peer_visible_ = IsPeerVisible(connections_.back().socket);
   ++accept_count_;
+  unread_size_.reset();
   is_connected_ = true;
   is_output_blocked_ = false;
 }
@@ -497,19 +501,24 @@ size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
   StoreUnreadCount();
   if (std::exchange(is_reset_, false)) CountUnreadPackets(connections_.back());
   is_output_blocked_ = frame_count < frames.size();
+  // Otherwise the first query of each connection would look like a read.
+  if (is_output_blocked_ && is_connected_ && !unread_size_) unread_size_ = QueryUnreadSize();
   // A written frame shows progress without a query, for which the kernel walks all Unix sockets.
   if (frame_count > 0) next_progress_time_ = poll_time_ + progress_interval_;
   return frame_count;
 }
 
+std::optional<uint32_t> StreamHostPort::QueryUnreadSize() const {
+  return (is_peer_visible_ ? QueryPeerUnreadSize
+                           : QueryUnfinishedWriteSize)(connections_.back().socket);
+}
+
 bool StreamHostPort::PollReadProgress(TimePoint now) {
   poll_time_ = now;
-  if (std::exchange(has_read_to_end_, false)) return true;
+  if (std::exchange(has_read_, false)) return true;
   if (!is_connected_ || !is_output_blocked_ || now < next_progress_time_) return false;
   next_progress_time_ = now + progress_interval_;
-  const std::optional<uint32_t> unread_size =
-      (is_peer_visible_ ? QueryPeerUnreadSize
-                        : QueryUnfinishedWriteSize)(connections_.back().socket);
+  const std::optional<uint32_t> unread_size = QueryUnreadSize();
   return unread_size && std::exchange(unread_size_, unread_size) != unread_size;
 }
 

@@ -129,6 +129,7 @@ class StreamHostPort final : public HostPortIo {
   void CountUnreadPackets(Connection& connection);
   // The same, if the socket's ECONNRESET has not been taken.
   void FinishOutput(Connection& connection);
+  [[nodiscard]] std::optional<uint32_t> QueryUnreadSize() const;
   // For the next start after a crash. `offered_count` frames are about to be written.
   void StoreUnreadCount(size_t offered_count = 0);
   // Writes all of `pieces`, which have `size` bytes, or none. `written_size` bytes of the
@@ -171,8 +172,8 @@ class StreamHostPort final : public HostPortIo {
   bool is_output_blocked_ = false;
   // The running WriteFrames has taken the socket's ECONNRESET.
   bool is_reset_ = false;
-  // Since the last PollReadProgress, a client has closed with nothing unread.
-  bool has_read_to_end_ = false;
+  // Since the last PollReadProgress, a client has read a packet, or closed with nothing unread.
+  bool has_read_ = false;
   // Of the latest PollReadProgress.
   TimePoint poll_time_;
   TimePoint next_progress_time_;

@@ -208,15 +208,29 @@ uint64_t CountGivenUpPackets(const std::function<void(IngressTor&, EgressTor&)>&
   return tor.GetLostCount();
 }
 
-// Once a client has closed, nothing shows whether it has read any of the frames in its socket.
-TEST(KnownIssueTest, HostThatKeepsClosingWithUnreadFramesIsGivenUp) {
-  const uint64_t lost_count = CountGivenUpPackets([](IngressTor& /*tor*/, EgressTor& egress) {
-    egress.egress.SetHostConnected(0, true);
-    Packet* packet = egress.context.pool.Allocate();
-    packet->source_rack = 1;
-    egress.egress.HandleWritten(0, packet);
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(lost_count, 0), "lost_count");
+// Each client takes one frame into its socket, and closes. Only a read is progress.
+TEST_F(OutageBacklogTest, HostThatKeepsClosingWithUnreadFramesStopsNoOtherFlow) {
+  egress_.egress.SetHostConnected(1, true);
+  for (const bool does_read : {true, false}) {
+    for (int cycle = 0; cycle < 10 && (!does_read || tor_.ingress.ledger().HasCapacity(0));
+         ++cycle) {
+      egress_.is_host_blocked = false;
+      tor_.Receive(
+          egress_.Receive(tor_.SendPacket(kMinIpv4HeaderSize, 0, /*destination_port=*/1), 1));
+      egress_.is_host_blocked = true;
+      egress_.egress.SetHostConnected(0, true);
+      Packet* packet = egress_.context.pool.Allocate();
+      packet->source_rack = 1;
+      egress_.egress.HandleWritten(0, packet);
+      egress_.counters->host_ports[0].tx_frames.Add();
+      if (does_read) egress_.egress.RecordHostRead(0);
+      egress_.egress.SetHostConnected(0, false);
+      const bool has_kept_rate = SendAtLineRate(1500, timeout_ / 2, &egress_);
+      if (!has_kept_rate) tor_.RunFor(timeout_ / 2, egress_);
+      EXPECT_TRUE(does_read || has_kept_rate || cycle < 3) << cycle;
+    }
+    EXPECT_EQ(tor_.GetLostCount() == 0, does_read);
+  }
 }
 
 TEST(BacklogTest, AbsentHostOfATorThatKeepsRestartingIsGivenUp) {
