@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from graph_fabric import SWITCHES, start_graph, write_graph
+from graph_fabric import LINKS, SWITCHES, THREE_RACKS, start_graph, write_graph
 from harness import SUVI
 from namespace_hosts import REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace, run_ip
 from namespace_sockets import open_socket, open_udp_socket, receive_numbers, send_numbers
@@ -94,7 +94,8 @@ def test_sockets_of_a_device_that_existed_before_lose_nothing(make_fabric, has_f
     count = 25_000
     fabric = make_fabric()
     write_graph(fabric, taps=[{"host": 0, "device": "tap0"}], defaults={"link_rate": "200Mbit"},
-                hosts=[{"host": 0, "prefixes": ["10.0.0.0/24"]}])
+                hosts=[{"host": 0, "prefixes": ["10.0.0.0/24"]}], switches=THREE_RACKS["switches"],
+                links=[*LINKS, {"link": "tor-2:agg-0", "rate": "1Mbit"}])
     with contextlib.ExitStack() as stack:
         namespace = stack.enter_context(create_namespace())
         run_ip(namespace, "link set dev lo up", "tuntap add tap0 mode tap",
@@ -107,19 +108,19 @@ def test_sockets_of_a_device_that_existed_before_lose_nothing(make_fabric, has_f
         host = fabric.query("status")["hosts"][0]
         run_ip(namespace, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
                f"route add default via {host['gateway_ip']}")
-        [address] = add_namespaces(fabric, 1)
+        address, slow_address = add_namespaces(fabric, 1, 2)
         receiver = stack.enter_context(open_udp_socket(get_namespace(fabric, 1)))
         sender = stack.enter_context(open_socket(namespace))
         container = stack.enter_context(add_routed_container(namespace))
         flooder = stack.enter_context(open_socket(container))
         fabric.run("fault", "pause", "tor-0")
         for _ in range(count * has_flood):
-            flooder.sendto(bytes(1400), (address, 9))
+            flooder.sendto(bytes(1400), (slow_address, 9))
         send_numbers(sender, address, range(count))
         fabric.run("fault", "resume", "tor-0")
         assert receive_numbers(receiver, count) == list(range(count))
         refusals = fabric.get_totals()["refused"]
-        # The flood was read and dropped, and so did not keep the socket's frames waiting.
+        # The flood's link would have needed 5 minutes for what was in front of the socket's frames.
         assert refusals.pop("tap_overflow") > 0 or not has_flood
         assert not any(refusals.values())
 
