@@ -47,4 +47,4 @@ permutation with a bound of 5.8 s, two alternating runs:
 | **3, 2, 0** | 7.1, 8.1 | 0, 56 | 0.06%, 0.17% |
 | 0, 0, 0 | 8.7, 9.5 | 914, 1,440 | 1.7%, 2.6% |
 
-The weight now follows the square root of the rate.
+The weight then followed the square root of the rate, until [that starved aggs with hundreds of links](control-budget.md#weights).

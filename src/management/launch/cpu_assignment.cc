@@ -86,8 +86,7 @@ std::vector<std::vector<int>> AssignCpus(const Topology& topology,
 int GetNiceIncrement(const Topology& topology, std::span<const SwitchId> switches, SwitchId id,
                      size_t cpu_count) {
   constexpr double kWeightRatioPerNiceLevel = 1.25;  // sched(7)
-  // Even a slow switch needs time for its probes.
-  constexpr double kMaxRateRatio = 4;
+  constexpr long kMaxNiceIncrement = 19;
   if (!ArePacked(switches.size(), cpu_count)) return 0;
   const auto get_total_rate = [&](SwitchId other) {
     const TopologySwitch& node = topology.switches[other];
@@ -96,11 +95,19 @@ int GetNiceIncrement(const Topology& topology, std::span<const SwitchId> switche
     for (const HostPortConfig& port : node.host_ports) total += port.rate.bits_per_second();
     return std::max(total, 1.0);
   };
-  double ratio = 1;
-  const double own_rate = get_total_rate(id);
-  for (const SwitchId other : switches) ratio = std::max(ratio, get_total_rate(other) / own_rate);
-  const double weight_ratio = std::sqrt(std::min(ratio, kMaxRateRatio));
-  return static_cast<int>(std::lround(std::log(weight_ratio) / std::log(kWeightRatioPerNiceLevel)));
+  const auto count_ports = [&](SwitchId other) {
+    return std::max(static_cast<double>(topology.switches[other].port_count()), 1.0);
+  };
+  double max_rate = 0;
+  double max_port_count = 0;
+  for (const SwitchId other : switches) {
+    max_rate = std::max(max_rate, get_total_rate(other));
+    max_port_count = std::max(max_port_count, count_ports(other));
+  }
+  const double ratio =
+      std::max(std::min(max_rate / get_total_rate(id), max_port_count / count_ports(id)), 1.0);
+  return static_cast<int>(std::min(
+      std::lround(std::log(ratio) / std::log(kWeightRatioPerNiceLevel)), kMaxNiceIncrement));
 }
 
 }  // namespace suvi

@@ -24,9 +24,9 @@ std::vector<std::vector<int>> AssignCpus(const Topology& topology,
                                          const std::vector<int>& cpus);
 
 // Returns how much to raise the nice value of switch `id`. Where `switches` far outnumber the
-// processors, that makes each one's scheduler weight grow with the square root of its ports' total
-// rate, as its CPU time roughly does. With equal weights a spine starves first, and with
-// proportional ones a ToR (journal/scheduler-weights.md).
+// processors, that makes each one's scheduler weight follow its work. That is the larger of two
+// parts, each relative to the busiest switch: the ports' total rate for packets, and their number
+// for probes and system calls. See journal/scheduler-weights.md.
 int GetNiceIncrement(const Topology& topology, std::span<const SwitchId> switches, SwitchId id,
                      size_t cpu_count);
 

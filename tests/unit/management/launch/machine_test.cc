@@ -20,15 +20,32 @@ TEST(AssignCpusTest, LeavesFewSwitchesToTheScheduler) {
   EXPECT_THAT(AssignCpus(topology, SelectLocalSwitches(topology, {}), cpus), Each(cpus));
 }
 
-TEST(NiceIncrementTest, WeightsPackedSwitchesByTheirTotalRate) {
+TEST(NiceIncrementTest, WeightsPackedSwitchesByTheirWork) {
   const Topology topology = BuildClos(GetPreset("reference"));
   const std::vector<SwitchId> switches = SelectLocalSwitches(topology, {});
   for (const SwitchId id : switches) {
-    // 80, 160 and 320 Mbit/s; three nice levels halve the weight, for a quarter of the rate.
+    // 16, 24 and 32 ports; three nice levels halve the weight.
     const std::string& name = topology.switches[id].name;
-    const int expected = name.starts_with("tor") ? 3 : (name.starts_with("agg") ? 2 : 0);
+    const int expected = name.starts_with("tor") ? 3 : (name.starts_with("agg") ? 1 : 0);
     ASSERT_EQ(GetNiceIncrement(topology, switches, id, 32), expected) << name;
     ASSERT_EQ(GetNiceIncrement(topology, switches, id, 128), 0) << name;
+  }
+}
+
+TEST(NiceIncrementTest, SwitchWithHundredsOfLinksOutweighsDozensOfItsTors) {
+  ClosShape shape = GetPreset("small");
+  shape.pods = 2;
+  shape.tors_per_pod = 252;
+  shape.aggs_per_pod = shape.spines_per_plane = 2;
+  shape.hosts_per_rack = 1;
+  shape.spine_link_rate.reset();
+  const Topology topology = BuildClos(shape);
+  const std::vector<SwitchId> switches = SelectLocalSwitches(topology, {});
+  for (const SwitchId id : switches) {
+    // A ToR has an 85th of an agg's ports, and a spine half of its rate.
+    const std::string& name = topology.switches[id].name;
+    const int expected = name.starts_with("tor") ? 19 : (name.starts_with("agg") ? 0 : 3);
+    ASSERT_EQ(GetNiceIncrement(topology, switches, id, 2), expected) << name;
   }
 }
 
