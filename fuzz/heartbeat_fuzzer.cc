@@ -15,6 +15,7 @@ struct AgentEnd : HeartbeatPorts {
   }
 
   [[nodiscard]] bool IsSwitchHung() override { return false; }
+  [[nodiscard]] bool HasSendBacklog(PortIndex /*port*/) const override { return false; }
   [[nodiscard]] Rate GetLinkRate(PortIndex port) const override { return config.ports[port].rate; }
   void SendHeartbeat(PortIndex port, const HeartbeatBytes& bytes, size_t /*copy_count*/) override {
     if (port == 0) datagrams.push_back(bytes);

@@ -34,7 +34,7 @@ Three rules came from the promises.
 
 - **A heartbeat keeps a link up, but never brings it back.** The neighbor's flags may have changed during the outage, and only a probe carries them.
 - **Heartbeats count only while one end is late.** Otherwise the stream would make a link that loses 90% look up. Loss, delay and jitter on a healthy machine are judged as before.
-- **The thread preempts within a budget:** half of the batches' CPU time, and 0.25% of the elapsed time. With P = 1 ms, 832 real-time threads would need 6 million datagrams a second (calculated), and no batch would run. Beyond the budget the thread competes like the batches, and the probe period falls back as before.
+- **The thread preempts within a budget:** half of the batches' CPU time, and 0.25% of the elapsed time. With P = 1 ms, 832 real-time threads would need 6 million datagrams a second (calculated), and no batch would run. Beyond the budget the thread competes like the batches, and the probe period falls back as before. [A later budget](control-budget.md) replaces this one.
 
 Lateness reached routing in four more ways, each closed while heartbeats run: a probe's round trip includes both batches, which made the link degraded or down; a switch flooded its own stall; the wait in the socket caused the probe fallback; and a full socket made the link lossy.
 

@@ -17,12 +17,8 @@ constexpr size_t kStackSize = 256 << 10;
 // Under a limit on tasks, the threads must not take those that the fabric's other processes need.
 // So a switch's first process creates its thread after this time, or with its first data.
 constexpr Duration kFirstCreationDelay = std::chrono::seconds(2);
-// With a probe period that is too short for the machine, threads that preempt would take all its
-// CPU time. So the thread preempts only within these parts of the batches' CPU time and of the
-// elapsed time, of which it can save kMaxCpuCredit. Beyond that it competes like the batches.
-constexpr int kBatchCpuTimeDivisor = 2;
-constexpr int kElapsedTimeDivisor = 400;
-constexpr Duration kMaxCpuCredit = std::chrono::milliseconds(10);
+// Suspended heartbeats still run this often in each hold_timeout, so that no link is removed.
+constexpr int kSuspendedRunsPerHoldTimeout = 4;
 
 // The first version of the kernel's struct sched_attr, which glibc declares only since 2.41.
 struct SchedulerAttributes {
@@ -86,6 +82,7 @@ HeartbeatThread::~HeartbeatThread() {
   if (!thread_) return;
   is_stopping_ = true;
   SetTimer(wake_timer_, GetMonotonicTime());
+  SetTimer(deadline_timer_, GetMonotonicTime());
   pthread_join(*thread_, nullptr);
 }
 
@@ -118,12 +115,14 @@ void HeartbeatThread::StartThread() {
 
 void HeartbeatThread::FinishBatch(TimePoint deadline) {
   const TimePoint late_time = state().late_time.Get();
-  if (std::exchange(late_time_, late_time) != late_time) {
+  const TimePoint now = GetMonotonicTime();
+  if (const TimePoint previous_time = std::exchange(late_time_, late_time);
+      previous_time != late_time) {
+    if (now < std::min(previous_time, late_time)) timely_period_count_.Add();
     const TimePoint wake_time = heartbeat_.GetWakeTime();
     if (std::exchange(wake_time_, wake_time) != wake_time) SetTimer(wake_timer_, wake_time);
     hang_detector_.SampleCpuTime();
   }
-  const TimePoint now = GetMonotonicTime();
   hang_detector_.RecordProgress(std::max(deadline, now));
   if (creation_time_ != kNever && (now >= creation_time_ || HasCarriedData())) StartThread();
 }
@@ -131,22 +130,34 @@ void HeartbeatThread::FinishBatch(TimePoint deadline) {
 void HeartbeatThread::Run() {
   pthread_setname_np(pthread_self(), "heartbeat");
   const int base_nice = nice(0);
-  bool preempts = true;
-  SetSchedulingPriority(preempts, base_nice);
+  SetSchedulingPriority(/*preempts=*/true, base_nice);
+  HeartbeatBudget budget(MeasureUsage());
   TimePoint deadline = GetMonotonicTime();
   while (true) {
+    const Duration period = state().probe_period.Get();
     // Input must not wait for a distant deadline.
-    if (is_starting_)
-      deadline = std::min(deadline, GetMonotonicTime() + state().probe_period.Get());
-    Wait(deadline);
+    if (is_starting_) deadline = std::min(deadline, GetMonotonicTime() + period);
+    if (budget.is_suspended()) {
+      SleepUntil(run_time_ + std::max(state().hold_timeout / kSuspendedRunsPerHoldTimeout, period));
+    } else {
+      Wait(deadline);
+    }
     if (is_stopping_) return;
-    const TimePoint now = GetMonotonicTime();
-    deadline = RunAgent(now);
-    if (UpdateCpuCredit(now) == (preempts ? Duration::zero() : kMaxCpuCredit)) {
-      preempts = !preempts;
-      SetSchedulingPriority(preempts, base_nice);
+    deadline = RunAgent(GetMonotonicTime());
+    budget.RecordRun(MeasureUsage(), period);
+    if (std::exchange(state().is_suspended, budget.is_suspended()) != budget.is_suspended()) {
+      SetSchedulingPriority(/*preempts=*/!budget.is_suspended(), base_nice);
+      deadline = run_time_;
     }
   }
+}
+
+void HeartbeatThread::SleepUntil(TimePoint deadline) {
+  SetTimer(deadline_timer_, deadline);
+  // The destructor may have set the timer first.
+  if (is_stopping_) return;
+  pollfd event{deadline_timer_.get(), POLLIN};
+  poll(&event, 1, /*timeout=*/-1);
 }
 
 void HeartbeatThread::Wait(TimePoint deadline) {
@@ -177,12 +188,11 @@ TimePoint HeartbeatThread::RunAgent(TimePoint now) {
   return foreign_count > 0 ? std::min(deadline, now + state().probe_period.Get()) : deadline;
 }
 
-Duration HeartbeatThread::UpdateCpuCredit(TimePoint now) {
-  const Duration balance = now.time_since_epoch() / kElapsedTimeDivisor +
-                           hang_detector_.GetCpuTime() / kBatchCpuTimeDivisor -
-                           ReadClock(CLOCK_THREAD_CPUTIME_ID);
-  full_balance_ = std::clamp(full_balance_, balance, balance + kMaxCpuCredit);
-  return kMaxCpuCredit - (full_balance_ - balance);
+HeartbeatBudget::Usage HeartbeatThread::MeasureUsage() const {
+  return {.time = GetMonotonicTime(),
+          .batch_cpu_time = hang_detector_.GetCpuTime(),
+          .heartbeat_cpu_time = ReadClock(CLOCK_THREAD_CPUTIME_ID),
+          .timely_period_count = timely_period_count_.Get()};
 }
 
 bool HeartbeatThread::IsSwitchHung() {

@@ -5,14 +5,15 @@
 #include <atomic>
 
 #include "daemon/hang_detector.h"
+#include "daemon/heartbeat_budget.h"
 #include "daemon/io/link_sockets.h"
 #include "emulation/emulated_heartbeat.h"
 
 namespace suvi {
 
 // Drives a switch's EmulatedHeartbeat in a thread that preempts the batches, as far as the process
-// may ask for that; see journal/heartbeat.md. The thread that runs the batches constructs it, and
-// makes all calls.
+// may ask for that and a HeartbeatBudget permits; see journal/heartbeat.md. The thread that runs
+// the batches constructs it, and makes all calls.
 //
 // The batches postpone a timer in each probe period, so the thread of a healthy switch never wakes.
 class HeartbeatThread final : private HeartbeatOutput {
@@ -45,10 +46,13 @@ class HeartbeatThread final : private HeartbeatOutput {
   TimePoint RunAgent(TimePoint now);
   // Returns at `deadline` or at the wake timer, and without a deadline also on input.
   void Wait(TimePoint deadline);
-  // Returns the CPU time that the thread has saved.
-  Duration UpdateCpuCredit(TimePoint now);
+  void SleepUntil(TimePoint deadline);
+  [[nodiscard]] HeartbeatBudget::Usage MeasureUsage() const;
 
   [[nodiscard]] bool IsSwitchHung() override;
+  [[nodiscard]] bool HasSendBacklog(PortIndex port) const override {
+    return sockets_.HasSendBacklog(port);
+  }
   void SendHeartbeats(PortIndex port, Bytes datagrams) override {
     sockets_.SendHeartbeats(port, datagrams);
   }
@@ -65,8 +69,8 @@ class HeartbeatThread final : private HeartbeatOutput {
   TimePoint wake_time_;
   // Of the last RunAgent.
   TimePoint run_time_;
-  // The CPU time that the thread has earned less what it has used, if it had its full credit.
-  Duration full_balance_ = Duration::min() / 2;
+  // As in HeartbeatBudget::Usage. The batches write it.
+  Counter timely_period_count_;
 
   std::atomic<bool> is_starting_ = true;
   std::atomic<bool> is_stopping_ = false;

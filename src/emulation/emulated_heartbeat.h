@@ -11,8 +11,9 @@ class HeartbeatOutput {
  public:
   virtual ~HeartbeatOutput() = default;
 
-  // As in HeartbeatPorts.
+  // These two are as in HeartbeatPorts.
   [[nodiscard]] virtual bool IsSwitchHung() = 0;
+  [[nodiscard]] virtual bool HasSendBacklog(PortIndex port) const = 0;
   // `datagrams` has up to DatagramBatch::kMaxDatagramCount heartbeats.
   virtual void SendHeartbeats(PortIndex port, Bytes datagrams) = 0;
 };
@@ -35,6 +36,9 @@ class EmulatedHeartbeat final : private HeartbeatPorts {
 
  private:
   [[nodiscard]] bool IsSwitchHung() override { return output_.IsSwitchHung(); }
+  [[nodiscard]] bool HasSendBacklog(PortIndex port) const override {
+    return output_.HasSendBacklog(port);
+  }
   [[nodiscard]] Rate GetLinkRate(PortIndex port) const override;
   void SendHeartbeat(PortIndex port, const HeartbeatBytes& bytes, size_t copy_count) override;
   // Writes the checker's evidence.

@@ -83,7 +83,8 @@ void HeartbeatAgent::BeginRun(TimePoint now) {
     // The batch that sent probes began two periods before late_time, and ended after the last run.
     probe_time_ = std::max(late_time - 2 * period_, previous_run_time);
   }
-  if (now < late_time) return;
+  if (state_.is_suspended) late_end_time_ = kDistantPast;
+  if (now < late_time || state_.is_suspended) return;
   if (now - std::max(state_.alive_time.Get(), probe_time_) < GetDeadInterval()) {
     late_end_time_ = now + kLateHoldPeriods * period_;
   } else {
@@ -138,7 +139,7 @@ void HeartbeatAgent::RecordHeartbeat(PortIndex port, const Heartbeat& heartbeat,
   peer.session_tag = heartbeat.session_tag;
   peer.session_timestamp = heartbeat.timestamp;
   link.session_arrival_time.Advance(arrival_time);
-  if (!heartbeat.is_late && !IsLate()) return;
+  if (state_.is_suspended || (!heartbeat.is_late && !IsLate())) return;
   link.late_arrival_time.Advance(arrival_time);
   if (!has_echo || heartbeat.echo_delay == kMaxHeartbeatEchoDelay) return;
   const Duration elapsed = std::max(arrival_time - send_time, Duration::zero());
@@ -204,11 +205,23 @@ TimePoint HeartbeatAgent::GetStreamStartTime(PortIndex port) const {
   return std::min(start_time, std::max(echo_time + GetDeadInterval(), request_time));
 }
 
+// A silent link gives no feedback of its own. So the signs are those of the switch's other links,
+// and of this machine's send queue. After one, the stream has one copy in each period, like the
+// probes that the underlay has carried before, and doubles in each stream delay.
+double HeartbeatAgent::UpdateStreamLimit(PortIndex port) {
+  if (!config_.IsRemote(port)) return HUGE_VAL;
+  TimePoint& backlog_time = peers_[port].backlog_time;
+  if (ports_.HasSendBacklog(port)) backlog_time = now_;
+  const TimePoint sign_time = std::min(std::max(backlog_time, state_.congestion_time.Get()), now_);
+  return std::exp2(ToSeconds(now_ - sign_time) / ToSeconds(state_.GetStreamDelay()));
+}
+
 size_t HeartbeatAgent::TakeStreamCopies(PortIndex port) {
   const double count_per_period = std::min(
-      std::clamp(kStreamCopiesPerHoldTimeout * ToSeconds(period_) / ToSeconds(state_.hold_timeout),
-                 1.0, kMaxStreamCopiesPerPeriod),
-      kMaxStreamRateFraction * ports_.GetLinkRate(port).GetBytesIn(period_) / kHeartbeatSize);
+      {std::clamp(kStreamCopiesPerHoldTimeout * ToSeconds(period_) / ToSeconds(state_.hold_timeout),
+                  1.0, kMaxStreamCopiesPerPeriod),
+       kMaxStreamRateFraction * ports_.GetLinkRate(port).GetBytesIn(period_) / kHeartbeatSize,
+       UpdateStreamLimit(port)});
   TimePoint& next_time = peers_[port].next_stream_time;
   const double period_count = 1 + ToSeconds(now_ - next_time) / ToSeconds(period_);
   // A slow link sends one copy in several periods. Its rate may rise, so that wait has a bound.

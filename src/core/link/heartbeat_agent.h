@@ -12,6 +12,8 @@ class HeartbeatPorts {
 
   // The batches make no progress, although they do not wait for a core.
   [[nodiscard]] virtual bool IsSwitchHung() = 0;
+  // Earlier datagrams of the link to another machine still wait in this one.
+  [[nodiscard]] virtual bool HasSendBacklog(PortIndex port) const = 0;
   [[nodiscard]] virtual Rate GetLinkRate(PortIndex port) const = 0;
   // Sends `copy_count` equal datagrams.
   virtual void SendHeartbeat(PortIndex port, const HeartbeatBytes& bytes, size_t copy_count) = 0;
@@ -25,6 +27,7 @@ class HeartbeatPorts {
 //
 //   A link that has long had no echo gets a stream of heartbeats, with or without a session. These
 //   tell a lossy link or a starting switch from a cut, and only defer or end the link's removal.
+//   Between machines, a stream yields to any sign of a queue in the underlay.
 //
 // Otherwise it sends nothing and does not run. A hung switch sends none.
 //
@@ -64,6 +67,8 @@ class HeartbeatAgent {
     TimePoint stream_arrival_time = kDistantPast;
     // kNever while the link has no stream.
     TimePoint next_stream_time = kNever;
+    // When HeartbeatPorts::HasSendBacklog last held.
+    TimePoint backlog_time = kDistantPast;
   };
 
   [[nodiscard]] bool IsLate() const { return now_ < late_end_time_; }
@@ -76,6 +81,8 @@ class HeartbeatAgent {
   // Sends what is due on the link, and returns when it needs the next run.
   TimePoint ServeLink(PortIndex port, bool is_round_due);
   [[nodiscard]] TimePoint GetStreamStartTime(PortIndex port) const;
+  // Returns the copies in one period that the underlay has room for.
+  double UpdateStreamLimit(PortIndex port);
   // Returns the copies that the stream has due, and schedules the next ones.
   size_t TakeStreamCopies(PortIndex port);
   bool IsSwitchAlive();

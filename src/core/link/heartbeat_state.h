@@ -72,6 +72,12 @@ struct HeartbeatState {
   SharedValue<TimePoint> late_time;
   // When an agent without a deadline of its own must run. In a healthy fabric it never comes.
   SharedValue<TimePoint> wake_time;
+  // When a link to another machine last measured a long queue in the underlay.
+  SharedTime congestion_time;
+
+  // The agent's driver writes this, in the agent's thread: it has no CPU time for the heartbeats of
+  // late batches. The switch then counts as paused between its batches, and sends only streams.
+  bool is_suspended = false;
 
   // The agent writes these.
 

@@ -32,6 +32,8 @@ constexpr int kMinLastingEmptyCount = 16;
 constexpr double kMinBytesPerPeriod = 16;
 // With a period of jitter, the probe still arrives within the dead interval.
 constexpr double kMaxProbeWaitPeriods = kDeadIntervalPeriods - 2.5;
+// Probes that kept the queue shorter would hide it from the ProbePacer, whose fallback saves more.
+constexpr int kMaxProbeQueuePeriods = 2 * kDeadIntervalPeriods;
 
 // A neighbor's timestamps can have any value, and sums of these durations must not overflow.
 Duration ConvertDifference(uint64_t tick_count) {
@@ -52,9 +54,12 @@ void SendRate::ApplyLimit(TimePoint now, PortStatus& status) {
   status.send_budget = std::min(status.send_budget, budget_);
 }
 
-bool SendRate::DefersProbe(Duration time_since_probe) const {
-  return limit_ && -budget_ > limit_->GetBytesIn(period()) &&
-         time_since_probe < kMaxProbeWaitPeriods * period();
+bool SendRate::IsOverrun() const { return lasting_delay_ > kMaxExcessPeriods * period(); }
+
+bool SendRate::DefersProbe(Duration time_since_probe, bool has_waiting_data) const {
+  if (time_since_probe >= kMaxProbeWaitPeriods * period()) return false;
+  return lasting_delay_ > kMaxProbeQueuePeriods * period() ||
+         (has_waiting_data && limit_ && -budget_ > limit_->GetBytesIn(period()));
 }
 
 void SendRate::HandleProbe(const Probe& probe, Duration round_trip, size_t datagram_size,
@@ -65,13 +70,13 @@ void SendRate::HandleProbe(const Probe& probe, Duration round_trip, size_t datag
   const Duration delay = MeasureQueueDelay(probe.times, round_trip);
   // A stall of the underlay delays one echo, and a queue delays them all.
   const bool is_rising = delay >= previous_delay_;
-  const Duration lasting_delay = std::min(delay, std::exchange(previous_delay_, delay));
+  lasting_delay_ = std::min(delay, std::exchange(previous_delay_, delay));
   short_delay_count_ = 2 * delay < GetTargetDelay() ? short_delay_count_ + 1 : 0;
   if (!limit_) {
-    needs_full_datagrams_ = lasting_delay > period() / 2;
-    if (lasting_delay <= period() || !is_rising) return;
+    needs_full_datagrams_ = lasting_delay_ > period() / 2;
+    if (lasting_delay_ <= period() || !is_rising) return;
   }
-  if (UpdateDrain(lasting_delay, round_trip, now)) UpdateLimit(delay, is_rising, now);
+  if (UpdateDrain(lasting_delay_, round_trip, now)) UpdateLimit(delay, is_rising, now);
 }
 
 Duration SendRate::MeasureQueueDelay(const ProbeTimes& times, Duration round_trip) {

@@ -36,8 +36,11 @@ class SendRate {
   void HandleProbe(const Probe& probe, Duration round_trip, size_t datagram_size, TimePoint now);
   // Between probes, the link should send only full datagrams.
   [[nodiscard]] bool needs_full_datagrams() const { return needs_full_datagrams_; }
-  // Probes alone can fill an underlay, so they leave a part of the limit to waiting data.
-  [[nodiscard]] bool DefersProbe(Duration time_since_probe) const;
+  // The underlay's queue is longer than the limit lets data make it.
+  [[nodiscard]] bool IsOverrun() const;
+  // Probes alone can fill an underlay. So they leave a part of the limit to waiting data, and let a
+  // queue drain that is too long for any failover.
+  [[nodiscard]] bool DefersProbe(Duration time_since_probe, bool has_waiting_data) const;
 
  private:
   struct Drain {
@@ -75,6 +78,8 @@ class SendRate {
   // It includes the offset between the two clocks.
   Duration min_one_way_delay_ = Duration::max();
   Duration previous_delay_{};
+  // The shorter of the last two.
+  Duration lasting_delay_{};
 
   // From the probe of the last measurement.
   uint64_t received_byte_count_ = 0;

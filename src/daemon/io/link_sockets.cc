@@ -11,6 +11,7 @@
 
 #include "core/link/size_discovery.h"
 #include "core/wire/heartbeat.h"
+#include "daemon/io/peer_queue.h"
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {
@@ -461,6 +462,12 @@ void LinkSockets::SendHeartbeats(PortIndex port, Bytes datagrams) {
     SendSeparately(udp_socket, destination,
                    {std::span(pieces).first(count), datagrams.size(), kHeartbeatSize}, 0);
   }
+}
+
+bool LinkSockets::HasSendBacklog(PortIndex port) const {
+  // The kernel charges the socket about 1 KB for a small datagram, until the device has sent it.
+  constexpr uint32_t kMaxQueuedSize = 4096;
+  return QueryUnfinishedWriteSize(GetSendSocket(port)).value_or(0) > kMaxQueuedSize;
 }
 
 bool LinkSockets::HasCarrier(PortIndex port, bool may_wait) {

@@ -85,6 +85,8 @@ class LinkSockets {
   // that came from no neighbor.
   size_t ReceiveHeartbeats(TimePoint deadline, const DatagramHandler& handler);
   void SendHeartbeats(PortIndex port, Bytes datagrams);
+  // Whether more than a few datagrams of the remote link `port` still wait in this machine.
+  [[nodiscard]] bool HasSendBacklog(PortIndex port) const;
 
  private:
   static constexpr size_t kReceiveSlotCount = ReceiveArena::kSlotCount;

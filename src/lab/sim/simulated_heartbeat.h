@@ -30,6 +30,8 @@ class SimulatedHeartbeat : private HeartbeatOutput {
  private:
   // A simulated batch always ends. A switch that hangs is a paused one to its neighbors.
   [[nodiscard]] bool IsSwitchHung() override { return false; }
+  // The simulated underlay queues beyond the sending machine.
+  [[nodiscard]] bool HasSendBacklog(PortIndex /*port*/) const override { return false; }
   void SendHeartbeats(PortIndex port, Bytes datagrams) override;
 
   const SwitchConfig& config_;

@@ -156,6 +156,56 @@ TEST(UnderlayLimitsTest, LongerPathBetweenMachinesLeavesNoLimit) {
   EXPECT_GT(MeasurePodGoodput(fabric, 100ms), 120e6);
 }
 
+// Returns the packets that tor-0-0 delivers during `duration`.
+uint64_t CountDeliveries(TestFabric& fabric, Duration duration) {
+  const Counter& counter = fabric.GetCounters("tor-0-0").delivered;
+  const uint64_t initial_count = counter.Get();
+  fabric.RunFor(duration);
+  return counter.Get() - initial_count;
+}
+
+// tor-0-0 and tor-1-0 exchange 200 packets a second in each direction.
+FlowTable MakeLightExchange(Duration duration) {
+  constexpr double kRateBps = 200 * 8 * 1428;
+  FlowTable flows;
+  flows.AddFlow(MakeFlow(0, 4, kRateBps, duration));
+  flows.AddFlow(MakeFlow(4, 0, kRateBps, duration));
+  return flows;
+}
+
+// A pod's probes need 4,000 datagrams a second, and a spine's stream to a dead pod 20,000.
+TEST(UnderlayLimitsTest, HeartbeatsToADeadMachineLeaveTheUnderlayToTheSurvivors) {
+  TestFabric fabric(BuildDistributedClos({"max_probe_period=1ms", "hold_timeout=100ms"}));
+  const FlowTable flows = MakeLightExchange(4s);
+  TrafficDriver hosts(fabric, flows, 1);
+  fabric.model().underlay_limits = ParseUnderlayLimits("10Gbit,8000,10Gbit");
+  fabric.RunFor(200ms);
+  for (const char* name : {"tor-2-0", "tor-2-1", "agg-2-0", "agg-2-1"}) fabric.Inject("kill", name);
+  for (int window = 0; window < 20; ++window) {
+    // Of 20, a delay of 10 probe periods can move two into the next window.
+    EXPECT_GE(CountDeliveries(fabric, 100ms), 18) << window;
+  }
+  EXPECT_EQ(fabric.GetLink("agg-0-0:spine-0-0").down_count.Get(), 0);
+}
+
+// The queues of 250 ms fill while the underlay carries a quarter of the probes. Before and after,
+// the probes and the load take 70% of it.
+TEST(UnderlayLimitsTest, ProbesLetAFullQueueDrainOnceTheUnderlayHasRoom) {
+  TestFabric fabric(BuildDistributedClos({"max_probe_period=1ms", "hold_timeout=500ms"}));
+  const FlowTable flows = MakeLightExchange(2s);
+  TrafficDriver hosts(fabric, flows, 1);
+  const UnderlayLimits limits = ParseUnderlayLimits("10Gbit,6500,10Gbit");
+  fabric.model().underlay_limits = limits;
+  fabric.RunFor(400ms);
+  fabric.model().underlay_limits = ParseUnderlayLimits("10Gbit,1000,10Gbit");
+  fabric.RunFor(300ms);
+  fabric.model().underlay_limits = limits;
+  // The spare 30% would drain a queue in 830 ms.
+  fabric.RunFor(830ms);
+  EXPECT_GE(CountDeliveries(fabric, 100ms), 18);
+  EXPECT_LT(fabric.GetLink("agg-0-0:spine-0-0").round_trip.Get(), 2 * kProbePeriod);
+}
+
 // A pod's probes need 4,000 datagrams a second, and get 3,000. At half their rate, the rest would
 // carry 333 full packets, of which half are for each rack.
 TEST(KnownIssueTest, SaturatedUnderlayCarriesDataBesideTheProbes) {
@@ -168,10 +218,7 @@ TEST(KnownIssueTest, SaturatedUnderlayCarriesDataBesideTheProbes) {
   fabric.RunFor(50ms);
   fabric.model().underlay_limits = ParseUnderlayLimits("10Gbit,3000,10Gbit");
   fabric.RunFor(1s);
-  const Counter& counter = fabric.GetCounters("tor-0-0").delivered;
-  const uint64_t initial_count = counter.Get();
-  fabric.RunFor(1s);
-  const uint64_t delivered_count = counter.Get() - initial_count;
+  const uint64_t delivered_count = CountDeliveries(fabric, 1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(delivered_count, 333 / 2 / 2), "delivered_count");
 }
 

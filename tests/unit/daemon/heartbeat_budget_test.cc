@@ -1,0 +1,73 @@
+#include "daemon/heartbeat_budget.h"
+
+#include <gtest/gtest.h>
+
+namespace suvi {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPeriod = 10ms;
+constexpr Duration kRunCpuTime = 100us;
+
+class HeartbeatBudgetTest : public testing::Test {
+ protected:
+  // Runs the heartbeats in every second period, or in every hundredth while they are suspended.
+  // Returns the periods without a suspension.
+  int RunPeriods(int period_count, Duration batch_cpu_time_per_period, bool is_timely = false) {
+    int active_count = 0;
+    for (int index = 0; index < period_count; ++index) {
+      usage_.time += kPeriod;
+      usage_.batch_cpu_time += batch_cpu_time_per_period;
+      if (is_timely) ++usage_.timely_period_count;
+      if (!budget_.is_suspended()) ++active_count;
+      if (++idle_period_count_ == (budget_.is_suspended() ? 100 : 2)) RecordRun();
+    }
+    return active_count;
+  }
+
+  void RecordRun() {
+    idle_period_count_ = 0;
+    usage_.heartbeat_cpu_time += kRunCpuTime;
+    budget_.RecordRun(usage_, kPeriod);
+  }
+
+  HeartbeatBudget::Usage usage_;
+  HeartbeatBudget budget_{usage_};
+  int idle_period_count_ = 0;
+};
+
+TEST_F(HeartbeatBudgetTest, ElapsedTimeEarnsNoCredit) {
+  EXPECT_EQ(RunPeriods(10'000, 0us), HeartbeatBudget::kMaxCreditPeriods);
+}
+
+TEST_F(HeartbeatBudgetTest, HeartbeatsThatTakeAQuarterOfTheBatchesCpuTimeContinue) {
+  EXPECT_EQ(RunPeriods(10'000, 2 * kRunCpuTime), 10'000);
+}
+
+TEST_F(HeartbeatBudgetTest, HeartbeatsThatTakeAsMuchAsTheBatchesStaySuspended) {
+  EXPECT_LE(RunPeriods(10'000, kRunCpuTime / 2), 2 * HeartbeatBudget::kMaxCreditPeriods + 2);
+}
+
+TEST_F(HeartbeatBudgetTest, StreamOfAnIdleSwitchWithTimelyBatchesContinues) {
+  EXPECT_EQ(RunPeriods(10'000, 1us, /*is_timely=*/true), 10'000);
+}
+
+TEST_F(HeartbeatBudgetTest, SuspensionEndsWithTheShortage) {
+  for (const bool is_timely : {false, true}) {
+    RunPeriods(1000, 0us);
+    ASSERT_TRUE(budget_.is_suspended());
+    RunPeriods(200, is_timely ? 1us : 2 * kRunCpuTime, is_timely);
+    EXPECT_FALSE(budget_.is_suspended()) << is_timely;
+  }
+}
+
+TEST_F(HeartbeatBudgetTest, PauseOfTheProcessSuspendsNothing) {
+  RunPeriods(10, 2 * kRunCpuTime);
+  usage_.time += 1000 * kPeriod;
+  RecordRun();
+  EXPECT_FALSE(budget_.is_suspended());
+}
+
+}  // namespace
+}  // namespace suvi
