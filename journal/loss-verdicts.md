@@ -26,7 +26,9 @@ A ToR that is stopped at the start has frames of earlier clients in its sockets.
 | Confirmations in buckets that no flow of the run uses | Not built: with 1,024 flows there is none |
 | **Subtract only the held packets that had not been delivered** | Chosen. The evidence has the ToRs' deliveries less their confirmations at the start |
 
-That number is too low on a fabric with earlier `unconfirmed` packets that never arrived. The error is toward `fail`, and needs a ToR that is stopped at both ends of the run.
+A tester of this change, a model, then had the earlier frames given up toward a dead rack, which failed `accounting`. They now count too, if a logged outage of a rack that the run does not use explains them (`EarlierFramesMayBeGivenUpOnlyInALoggedOutage`).
+
+The number of delivered packets is too low on a fabric with earlier `unconfirmed` packets that never arrived. The error is toward `fail`, and needs a ToR that is stopped at both ends of the run.
 
 ## The exemptions that remain
 

@@ -169,7 +169,8 @@ void CheckLossReasons(const Evidence& evidence, OutageLog& outages, Findings& fi
     unexplained_run_counts[loss.rack] += run_count;
     unexplained_counts[loss.rack] +=
         is_partly_explained ? std::max<uint64_t>(run_count, 1) : loss.packet_count;
-    const uint64_t initial_count = GetEntry(fabric.initial_custody_packets, loss.rack);
+    const uint64_t initial_count = GetEntry(fabric.initial_custody_packets, loss.rack) +
+                                   CountHiddenInput(evidence, outages, loss.rack);
     const uint64_t other_count = CountOtherTraffic(evidence, &OtherTraffic::given_up, loss.rack);
     findings
         .Select(!is_crash && unexplained_run_counts[loss.rack] <= initial_count &&

@@ -91,9 +91,7 @@ class WindowJudge {
   }
 
   [[nodiscard]] double GetUtilization(WireIndex wire) const {
-    const uint64_t bytes = context_.evidence.fabric.link_load.SumBytes(
-        wire, size_t{window_} * kBinPeriods, kWindowPeriods);
-    return static_cast<double>(bytes) / paths_.GetCapacity(wire);
+    return GetBytes(wire) / paths_.GetCapacity(wire);
   }
 
   LinkWindowResult JudgeHotWire(const HotWindow& hot) {
@@ -149,6 +147,11 @@ class WindowJudge {
   }
 
  private:
+  [[nodiscard]] double GetBytes(WireIndex wire) const {
+    return static_cast<double>(context_.evidence.fabric.link_load.SumBytes(
+        wire, size_t{window_} * kBinPeriods, kWindowPeriods));
+  }
+
   [[nodiscard]] bool IsObserved(WireIndex wire) const {
     return interval_.end <= context_.evidence.GetObservationEnd(wire);
   }
@@ -198,7 +201,9 @@ class WindowJudge {
     if (distances.empty()) {
       distances = paths_.ComputeDistances(traffic.source, [&](WireIndex wire) {
         if (!IsObserved(wire)) return allowed == ColdWires::kAlsoUnobserved;
-        return GetUtilization(wire) < kColdUtilization &&
+        if (allowed == ColdWires::kAlsoUnobserved) return GetUtilization(wire) < kColdUtilization;
+        // The load at each of a wire's rates is not recorded, and traffic cannot wait for a peak.
+        return GetBytes(wire) < kColdUtilization * paths_.GetMinCapacity(wire) &&
                !(allowed == ColdWires::kObservedWithoutStep && HasStep(wire));
       });
     }

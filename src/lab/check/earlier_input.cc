@@ -40,20 +40,39 @@ uint64_t GetMaxUncountedInput(const Evidence& evidence, const OutageLog& outages
   return count;
 }
 
-// Returns how many packets reached hosts that neither the run nor another port had sent, and that
-// no ToR held at the start.
-int64_t CountUnexplainedArrivals(const Evidence& evidence) {
+// Whether the logged outage of a rack to which the run sent no data explains all of `loss`.
+bool IsLossOfOtherPackets(const Evidence& evidence, const LossRecord& loss, OutageLog& outages) {
+  return loss.reason == LossReason::kHoldTimeout && !loss.count_times.empty() &&
+         std::ranges::all_of(loss.count_times, [&](Interval time) {
+           for (size_t rack = 0; rack < evidence.hosts.data_packets_to.size(); ++rack) {
+             if (evidence.hosts.data_packets_to[rack] == 0 && rack != loss.rack &&
+                 outages.HasLongOutage(loss.rack, rack, time)) {
+               return true;
+             }
+           }
+           return false;
+         });
+}
+
+// Returns how many packets reached hosts, or were given up, that neither the run nor another port
+// had sent, and that no ToR held at the start.
+int64_t CountUnexplainedPackets(const Evidence& evidence, OutageLog& outages) {
   const FabricEvidence& fabric = evidence.fabric;
   // A packet that was held at the start need not arrive if it already had, or was then given up.
   int64_t held_count = static_cast<int64_t>(fabric.totals.initial_in_custody) -
                        std::max<int64_t>(fabric.initial_delivered_custody, 0);
-  for (const LossRecord& loss : fabric.losses) {
-    held_count -= std::min(GetEntry(fabric.initial_custody_packets, loss.rack),
-                           static_cast<int64_t>(loss.packet_count - loss.held_count));
-  }
-  const auto count = static_cast<int64_t>(
+  auto count = static_cast<int64_t>(
       evidence.hosts.packets.foreign + CountOtherTraffic(evidence, &OtherTraffic::delivered) -
       CountOtherTraffic(evidence, &OtherTraffic::confirmed) - fabric.added_rack_packets);
+  for (const LossRecord& loss : fabric.losses) {
+    const auto lost_count = static_cast<int64_t>(loss.packet_count - loss.held_count);
+    if (CanHaveHiddenInput(evidence, outages, loss.rack) &&
+        IsLossOfOtherPackets(evidence, loss, outages)) {
+      count += std::min(lost_count, static_cast<int64_t>(CountRunLosses(evidence, loss.rack)));
+    } else {
+      held_count -= std::min(GetEntry(fabric.initial_custody_packets, loss.rack), lost_count);
+    }
+  }
   return std::max<int64_t>(count - std::max<int64_t>(held_count, 0), 0);
 }
 
@@ -71,14 +90,13 @@ bool CanHaveHiddenInput(const Evidence& evidence, const OutageLog& outages, Rack
          GetMaxUncountedInput(evidence, outages, rack) > 0;
 }
 
-int64_t CountHiddenInput(const Evidence& evidence, const OutageLog& outages,
-                         std::optional<RackId> rack) {
+int64_t CountHiddenInput(const Evidence& evidence, OutageLog& outages, std::optional<RackId> rack) {
   int64_t max_count = 0;
   for (const RackId stopped_rack : ListInitiallyStoppedRacks(evidence.fabric)) {
     if (rack.value_or(stopped_rack) != stopped_rack) continue;
     max_count += static_cast<int64_t>(GetMaxUncountedInput(evidence, outages, stopped_rack));
   }
-  return max_count == 0 ? 0 : std::min(max_count, CountUnexplainedArrivals(evidence));
+  return max_count == 0 ? 0 : std::min(max_count, CountUnexplainedPackets(evidence, outages));
 }
 
 }  // namespace suvi

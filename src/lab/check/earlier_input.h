@@ -14,8 +14,9 @@ void CountEarlierInput(Evidence& evidence);
 // each hides an earlier one. Returns whether there can be any.
 bool CanHaveHiddenInput(const Evidence& evidence, const OutageLog& outages, RackId rack);
 
-// Returns how many such packets, of `rack` or of all racks, were seen to reach a host.
-int64_t CountHiddenInput(const Evidence& evidence, const OutageLog& outages,
+// Returns how many such packets, of `rack` or of all racks, were seen to reach a host, or to be
+// given up toward a failed rack that the run does not use.
+int64_t CountHiddenInput(const Evidence& evidence, OutageLog& outages,
                          std::optional<RackId> rack = std::nullopt);
 
 }  // namespace suvi

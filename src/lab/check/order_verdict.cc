@@ -28,7 +28,7 @@ struct CrashCounts {
 
 // Returns, by RackId, what each ToR counted under the reasons of a crash. The frames that a crashed
 // ToR never accepted count only as far as OutageLog::GetMaxUnreadCount allows.
-std::vector<CrashCounts> ListCountedLosses(const Evidence& evidence, const OutageLog& outages) {
+std::vector<CrashCounts> ListCountedLosses(const Evidence& evidence, OutageLog& outages) {
   std::vector<CrashCounts> counts(evidence.topology.addresses.rack_count());
   for (const LossRecord& loss : evidence.fabric.losses) {
     counts[loss.rack].held += loss.held_count;
@@ -54,7 +54,7 @@ std::vector<CrashCounts> ListCountedLosses(const Evidence& evidence, const Outag
   return counts;
 }
 
-void CheckCrashCounts(const Evidence& evidence, const OutageLog& outages,
+void CheckCrashCounts(const Evidence& evidence, OutageLog& outages,
                       std::span<const CrashCounts> lost, bool has_other_losses,
                       Violations& violations) {
   const std::vector<bool> is_covered = ListCoveredSwitches(evidence.topology, evidence.fabric);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 #include <numeric>
 #include <utility>
 
@@ -93,6 +94,7 @@ UsablePaths::UsablePaths(const Evidence& evidence, std::span<const WireInterval>
     : intact_(evidence.topology),
       is_usable_(evidence.topology.links.size(), true),
       capacities_(is_usable_.size()),
+      min_capacities_(is_usable_.size(), std::numeric_limits<double>::infinity()),
       edges_(evidence.topology.switches.size()),
       distances_(evidence.topology.addresses.rack_count()) {
   FabricState state = intact_;
@@ -102,6 +104,8 @@ UsablePaths::UsablePaths(const Evidence& evidence, std::span<const WireInterval>
     for (size_t link = 0; link < capacities_.size(); ++link) {
       const Rate rate = Rate::FromBitsPerSecond(state.GetLink(2 * link).rate_bps);
       capacities_[link] += rate.GetBytesIn(end - time);
+      min_capacities_[link] =
+          std::min(min_capacities_[link], rate.GetBytesIn(interval.end - interval.begin));
     }
     time = end;
   };

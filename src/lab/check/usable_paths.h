@@ -26,6 +26,8 @@ class UsablePaths {
   [[nodiscard]] bool has_unusable_link() const { return std::ranges::count(is_usable_, false) > 0; }
   // Returns the bytes that `wire` could carry in the interval, at the rates that it had.
   [[nodiscard]] double GetCapacity(WireIndex wire) const { return capacities_[wire / 2]; }
+  // The same at its lowest rate in the interval.
+  [[nodiscard]] double GetMinCapacity(WireIndex wire) const { return min_capacities_[wire / 2]; }
   // Returns each switch's hop count from `source` over usable wires.
   const std::vector<uint16_t>& GetDistances(RackId source);
   // The same over the usable wires that `is_allowed` accepts.
@@ -56,6 +58,7 @@ class UsablePaths {
   // Indexed like Topology::links.
   std::vector<bool> is_usable_;
   std::vector<double> capacities_;
+  std::vector<double> min_capacities_;
   // The usable wires, by their sender.
   std::vector<std::vector<Edge>> edges_;
   // Indexed by the source; empty until needed.

@@ -433,6 +433,16 @@ TEST(RepeatedFaultTest, NoFaultExemptsTwoHundredPeriodsInARow) {
   }
 }
 
+TEST_F(BalanceTest, ShortPeaksOfAFullLinksRateMakeItNoAlternative) {
+  for (int index = 0; index < 15; ++index) {
+    run.Inject("set-rate", "agg-0-1:spine-1-0", "80Mbit");
+    LoadPlanes(run, 2, 1, 0.1);
+    run.Inject("set-rate", "agg-0-1:spine-1-0", "800kbit");
+    LoadPlanes(run, 38, 1, 0.1);
+  }
+  EXPECT_THAT(Judge(), IsNotExercised());
+}
+
 TEST_F(BalanceTest, JudgesAPlateauThatFollowsSeveralSteps) {
   LoadPlanes(run, 200, 0.9, 0.9);
   LoadPlanes(run, 40, 0.1, 0.1);

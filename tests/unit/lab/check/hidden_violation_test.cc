@@ -337,6 +337,30 @@ TEST(HiddenViolationTest, EarlierFramesBesideUnreadOnesHideNoLoss) {
               FailsWith("deliveries"));
 }
 
+// Three packets of the run stay unread, while tor-0-0 gives up two earlier ones for tor-1-1.
+Verdicts JudgeGivenUpEarlierFrames(bool is_destination_dead) {
+  Topology topology = MakeTestTopology();
+  topology.settings.hold_timeout = 100 * kPeriod;
+  ScriptedRun run(topology);
+  run.Start({.initial_faults = {{.action = FaultAction::kKill, .target = run.GetId("tor-0-0")}}});
+  run.Inject("restart", "tor-0-0");
+  if (is_destination_dead) run.Inject("kill", "tor-1-1");
+  run.Advance(150);
+  run.AddCompletedFlow(kInterPodFlow);
+  for (int index = 0; index < 3; ++index) run.LosePacket(0, LossReason::kHoldTimeout);
+  SwitchCounters& counters = run.GetCounters("tor-0-0");
+  counters.unconfirmed[LossReason::kHoldTimeout].Add(-1);
+  counters.accepted.Add(-1);
+  run.Advance(1);
+  run.Inject("kill", "tor-0-0");
+  return run.Finish().verdicts;
+}
+
+TEST(HiddenViolationTest, EarlierFramesMayBeGivenUpOnlyInALoggedOutage) {
+  EXPECT_FALSE(JudgeGivenUpEarlierFrames(true).HasBrokenPromise());
+  EXPECT_THAT(JudgeGivenUpEarlierFrames(false)[Promise::kAccounting], FailsWith("no fault"));
+}
+
 TEST(HiddenViolationTest, PacketsHeldAtTheStartHideOnlyAsManyDeliveries) {
   for (const int excess_count : {2, 3}) {
     ScriptedRun run;
