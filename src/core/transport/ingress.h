@@ -215,6 +215,8 @@ class Ingress {
   ClassTable<ChannelHistory> histories_{destinations_.size()};
   // See ingress_classes.cc. The first is by HostIndex.
   std::vector<ClassSet> unsettled_classes_;
+  // Those that Restore found. They may concern a host that the configuration no longer has.
+  ClassSet inherited_unsettled_classes_ = 0;
   // The host that PollUnsettledChannels examines next.
   HostLocation polled_host_;
   std::map<HostLocation, ClassOrder> class_orders_;

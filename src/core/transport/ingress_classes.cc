@@ -3,8 +3,8 @@
 // ClassOrder lets a flow enter another class only when its earlier packets have left custody. That
 // suffices if they were written to the host. A sent packet that was given up can still be written,
 // until the egress ToR has stored the channel's new `base`. Until a report shows that, the channel
-// is *unsettled*, and its siblings send no new packet. A recovery finds only which classes have
-// ever given one up, and takes those as unsettled for all hosts.
+// is *unsettled*, and its siblings send no new packet. A recovery finds only which classes had
+// an unsettled channel, and takes those as unsettled for all hosts.
 #include "core/transport/ingress.h"
 
 namespace suvi {
@@ -96,6 +96,16 @@ void Ingress::SettleChannel(ChannelKey key, const Ack& ack) {
   if (ack.kind != AckKind::kReport || ack.cumulative < base) return;
   unsettled_classes &= ~GetClassBit(key.traffic_class);
   ForEachChannelTo(key.host, [&](IngressChannel& sibling) { Schedule(sibling); });
+
+  const ClassSet class_bit = GetClassBit(key.traffic_class);
+  const auto has_class = [&](ClassSet classes) { return (classes & class_bit) != 0; };
+  if (has_class(inherited_unsettled_classes_) || std::ranges::any_of(unsettled_classes_, has_class))
+    return;
+  Custody& custody = *context_.custody;
+  SequenceRecord record = custody.header().sequences;
+  record.unsettled_classes &= ~uint64_t{class_bit};
+  custody.transaction().Write(&custody.header().sequences, record);
+  custody.transaction().Commit();
 }
 
 void IngressChannel::SetClassOrder(ClassOrder* order) {

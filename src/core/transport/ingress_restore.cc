@@ -57,7 +57,8 @@ void Ingress::Restore() {
     CommitLoss(custody, slot, context_.counters, losses[LossReason::kNoSuchHost]);
     custody.slots().Free(slot);
   }
-  std::ranges::fill(unsettled_classes_, custody.header().sequences.unsettled_classes);
+  inherited_unsettled_classes_ = custody.header().sequences.unsettled_classes;
+  std::ranges::fill(unsettled_classes_, inherited_unsettled_classes_);
   BeginRecalls(pinned_destinations);
   channels_.ForEach([&](IngressChannel& channel) {
     channel.accounts().ForEach([&](HostPortIndex port, AdmissionLedger::Account& account) {
