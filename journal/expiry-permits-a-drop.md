@@ -34,6 +34,14 @@ Until 0.5.0, H without progress ordered a drop. A timeout cannot tell slow from 
 | Drop whenever the buffer is full | With all aggregation switches starved, every port is full and no drop helps any flow |
 | Send the ICMP error at H, and keep the packet | The sender would be told of a loss that has not happened |
 
+## Results
+
+Real processes: `small` with P = 20 ms and H = 2 s had a CPU quota for 43 s, in which one aggregation switch and one ToR were killed under the supervisor. One run each.
+
+| Share of one core | 1% | 2% | 3% | 5% | 10% | 1%, with 0.5.0 |
+|---|---|---|---|---|---|---|
+| Packets lost | 0 of 12,239 | 0 of 20,382 | 0 of 30,105 | 0 of 43,686 | 0 of 57,598 | 79 of 10,321 |
+
 ## Cost
 
 - A machine that is destroyed, stopped or partitioned is silent, so its packets wait 12 H, and a `run` that sends to it ends that much later. Replacing it does not wait: that needs only removed links.
@@ -46,5 +54,6 @@ Until 0.5.0, H without progress ordered a drop. A timeout cannot tell slow from 
 - The discount of a ToR's own stalls stays too. Without it, a machine that is suspended for over 12 H would drop everything as it resumes.
 - Restored packets had no acceptance time, which compared as older than "no cutoff". The stricter campaign found that in 10 of its first 480 seeds (simulated).
 - Checks for a closed link first began after the dead interval. The link was then flooded as removed and, 2 P later, as closed, and the second flood waited in its budget.
+- The check first covered only neighbors with the switch's own address. A ToR that was killed at another loopback address then kept a `run` for over 80 s.
 
 Deleted: `RecoveryClock`, the test of a ToR's downtime, and the rule that told a slow path from an absent host.

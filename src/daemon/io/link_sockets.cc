@@ -506,7 +506,7 @@ void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch, bool
 
 bool LinkSockets::IsNeighborGone(PortIndex port) const {
   const Endpoint neighbor = GetNeighborEndpoint(port);
-  if (neighbor.address != config_.endpoint.address) return false;
+  if (neighbor.address != config_.endpoint.address && !IsLoopback(neighbor.address)) return false;
   // Only a connected socket gets the error, which a local destination causes within the send.
   const FileDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const sockaddr_in address = ToSocketAddress(neighbor);

@@ -394,6 +394,9 @@ TEST(LinkSocketsTest, NeighborIsGoneOnlyWithoutASocket) {
     EXPECT_EQ(neighbor.ignored.GetTotal(), 0);
   }
   EXPECT_TRUE(local.links.IsNeighborGone(0));
+  SwitchConfig config = TestSwitch::MakeConfig(2, 1, /*use_offload=*/true);
+  config.ports[0].neighbor_endpoint.address ^= 0x800000;
+  EXPECT_TRUE(TestSwitch(config).links.IsNeighborGone(0)) << "at another loopback address";
 }
 
 TEST(LinkSocketsTest, ReadsAllDatagramsAfterAStepOfTheWallClock) {
