@@ -246,6 +246,55 @@ TEST(BacklogTest, AbsentHostOfATorWithRepeatedDowntimeIsGivenUp) {
   EXPECT_EQ(CountGivenUpPackets(restart), 100);
 }
 
+// No report excludes that a delayed copy is delivered just before the wipe.
+TEST(KnownIssueTest, WipeLosesNoPacketThatItsTorHadDiscardedForAnAbsentHost) {
+  EgressTor egress(1);
+  egress.egress.SetHostConnected(0, false);
+  IngressTor tor(2, egress);
+  tor.Receive(egress.Receive(tor.SendPacket()));
+  tor.RunFor(200 * tor.limits.probe_period, egress);
+  ASSERT_EQ(tor.counters->GetInCustody(), 1);
+  EgressTor wiped_egress(3);
+  tor.SetRoute(wiped_egress.context.incarnation);
+  tor.RunFor(100 * tor.limits.probe_period, wiped_egress);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tor.counters->confirmed.Get(), 1), "confirmed");
+}
+
+TEST(KnownIssueTest, WipeOfOneRackPutsNoControlPacketBehindAnotherRacksQueue) {
+  const auto make_config = [](RackId rack) {
+    SwitchConfig config = MakeTestConfig(rack);
+    config.addresses.first_hosts = {0, 2, 4, 6};
+    return config;
+  };
+  EgressTor egress(1, make_config(1));
+  egress.is_host_blocked = true;
+  IngressTor healthy(2, egress, make_config(2));
+  for (int index = 0; index < 5; ++index) healthy.Receive(egress.Receive(healthy.SendPacket()));
+  for (const uint64_t seed : {3, 4}) {
+    IngressTor wiped(seed, egress, make_config(0));
+    wiped.Receive(egress.Receive(wiped.SendPacket()));
+    wiped.RunFor(wiped.limits.stall_timeout, egress);
+  }
+  ASSERT_EQ(egress.counters->channel_takeovers.Get(), 1);
+  std::vector<uint8_t> bytes(kMinIpv4HeaderSize, 0x45);
+  SetIpSize(bytes.data(), bytes.size());
+  healthy.ingress.AcceptPacket(0, IpPacket::Parse(bytes).value(), /*flow_hash=*/2, {1, 0},
+                               kControlClass);
+  egress.Receive(healthy.Poll());
+  ASSERT_EQ(egress.egress.GetPacketCount(0), 8);
+  const TrafficClass first_class = egress.egress.PopPacket(0)->traffic_class;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first_class, kControlClass), "first_class");
+}
+
+TEST(KnownIssueTest, HoldBufferTakesAGigabitLinkForHoldTimeout) {
+  SwitchConfig config = MakeTestConfig(0);
+  config.host_ports.assign(2, {Rate::FromBitsPerSecond(1e9)});
+  const SwitchLimits limits(config);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(limits.stalled_hold_buffer_size,
+                                    limits.host_rate.GetBytesIn(config.settings.hold_timeout)),
+                          "stalled_hold_buffer_size");
+}
+
 // max_recovery_time pauses the ports long before their hold buffers are full.
 TEST(KnownIssueTest, SmallPacketsOfAWholeRackForADeadRackPauseNoPort) {
   SwitchConfig config = MakeTestConfig(0);

@@ -72,6 +72,42 @@ TEST(FaultIsolationTest, BacklogDelaysNoUnaffectedFlowDuringOrAfterAnOutage) {
   }
 }
 
+// The first outage ends with a full hold buffer, and the second after the packets were given up.
+TEST(FaultIsolationTest, RackThatStaysSilentDelaysNoUnaffectedFlow) {
+  for (const double outage_s : {3.0, 7.0}) {
+    FlowTable flows;
+    flows.AddFlow(MakeFlow(0, kFailedHost, 70e6, FromSeconds(outage_s + 1)));
+    AddSampleFlows(flows, 0, 8, FromSeconds(outage_s + 1));
+    ExpectSamplesUnharmed(flows, fmt::format("0.05,pause,tor-1-0,\n{},resume,tor-1-0,", outage_s));
+  }
+}
+
+Flow MarkFlow(Flow flow, uint8_t dscp) {
+  flow.dscp = dscp;
+  return flow;
+}
+
+// Returns by how much the faults delay the end of the last flow.
+double MeasureExtraSeconds(const FlowTable& flows, std::string_view fault_rows) {
+  const auto measure_finish = [&](std::string_view rows) {
+    const SimulationResult result = TestFabric(BuildTestClos()).Simulate(flows, rows);
+    Duration finish{};
+    for (const FlowResult& flow : result.run.flows) {
+      if (flow.index + 1 == flows.size()) finish = flow.finish;
+    }
+    return ToSeconds(finish);
+  };
+  return measure_finish(fault_rows) - measure_finish("");
+}
+
+TEST(KnownIssueTest, TrainingBacklogDelaysNoDefaultFlowToAnotherRack) {
+  FlowTable flows;
+  for (const HostIndex host : {4, 5}) flows.AddFlow(MarkFlow(MakeFlow(0, host, 40e6, 1s), 34));
+  flows.AddFlow(MakeFlow(1, 8, 90e6, 800ms));
+  const double extra_s = MeasureExtraSeconds(flows, "0.05,pause,tor-1-0,\n0.5,resume,tor-1-0,");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(extra_s, ToSeconds(kMaxExtraDelay)), "extra_s");
+}
+
 // Each host sends and receives frames at `load` of its link rate. Returns the longest time for
 // which a flow between two other racks than tor-1-0 outlasts its offer.
 Duration MeasureUnaffectedFlowDelay(double load, std::string_view fault_rows,
