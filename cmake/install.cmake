@@ -9,13 +9,15 @@ install(DIRECTORY docs examples journal TYPE DOC PATTERN __pycache__ EXCLUDE
   REGEX "\\.(py|sh)$" PERMISSIONS
     OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
 
-# The unit names the program by its path, and the prefix is known only at installation.
-install(CODE "
-  get_filename_component(SUVI_PROGRAM
-    \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_BINDIR}/suvi\" ABSOLUTE)
-  configure_file(\"${PROJECT_SOURCE_DIR}/packaging/suvi@.service.in\"
-    \"${PROJECT_BINARY_DIR}/suvi@.service\" @ONLY)")
-install(FILES ${PROJECT_BINARY_DIR}/suvi@.service DESTINATION lib/systemd/system)
+# The units name the program by its path, and the prefix is known only at installation.
+foreach(unit suvi@.service suvi-cleanup@.service)
+  install(CODE "
+    get_filename_component(SUVI_PROGRAM
+      \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_BINDIR}/suvi\" ABSOLUTE)
+    configure_file(\"${PROJECT_SOURCE_DIR}/packaging/${unit}.in\"
+      \"${PROJECT_BINARY_DIR}/${unit}\" @ONLY)")
+  install(FILES ${PROJECT_BINARY_DIR}/${unit} DESTINATION lib/systemd/system)
+endforeach()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

@@ -13,7 +13,8 @@ from pathlib import Path
 import pytest
 
 from graph_fabric import (RESTART_SETTINGS, SWITCHES, apply_graph, delay_successor,
-                          read_pid, start_graph, start_installed_graph, write_graph)
+                          get_launcher_pid, read_pid, start_graph, start_installed_graph,
+                          write_graph)
 from harness import LOOPBACK_ADDRESSES, Fabric, assert_delivery, wait_until
 from installation import install_programs
 from namespace_hosts import REQUIRES_ROOT
@@ -140,3 +141,13 @@ def test_holder_that_waits_for_a_core_is_not_killed(make_fabric: MakeFabric) -> 
         time.sleep(2)
     assert process.wait() == 0 and holders.find_pid(0) == pid
     assert_delivery(sender, receiver)
+
+
+def test_timeout_limits_the_wait_for_the_launcher(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric())
+    pid = get_launcher_pid(fabric)
+    os.kill(pid, signal.SIGSTOP)
+    with fabric.spawn("restart", "tor-0", "--timeout=100s") as process:
+        time.sleep(11)
+        os.kill(pid, signal.SIGCONT)
+    assert process.returncode == 0

@@ -75,6 +75,11 @@ void CreateActionLog(const fs::path& directory) {
   MemoryMap::CreateFile(directory / kRingFileName, sizeof(Ring));
 }
 
+void ClearActionLog(const fs::path& directory) {
+  fs::remove(directory / kActionLogFileName);
+  std::ranges::fill(OpenRing(directory).bytes(), 0);
+}
+
 void AppendToActionFile(const fs::path& directory, const Json& entry) {
   const std::string line = entry.dump() + '\n';
   const fs::path path = directory / kActionLogFileName;

@@ -15,6 +15,8 @@
 namespace suvi {
 
 void CreateActionLog(const std::filesystem::path& directory);
+// No other process may use the log meanwhile.
+void ClearActionLog(const std::filesystem::path& directory);
 
 // Both throw if they fail. `entry` must have the key time_ns.
 void AppendToActionFile(const std::filesystem::path& directory, const nlohmann::json& entry);

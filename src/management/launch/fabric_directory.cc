@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/magic.h>
+#include <pwd.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
@@ -172,6 +173,18 @@ bool IsCopyOnWrite(const char* path) {
   return type == BTRFS_SUPER_MAGIC || type == kZfsMagic || type == kBcachefsMagic;
 }
 
+// systemd-logind deletes an ordinary user's files in /dev/shm once that user's last session has
+// ended, unless the user lingers; see RemoveIPC in logind.conf(5). A session ends only with its
+// last process, so only a fabric outside the user's slice can outlast them.
+bool CanLogoutEmptyTmpfs() {
+  constexpr uid_t kMaxSystemUserId = 999;
+  const passwd* user = geteuid() > kMaxSystemUserId ? getpwuid(geteuid()) : nullptr;
+  return user != nullptr && access("/run/systemd/seats", F_OK) == 0 &&
+         access((fs::path("/var/lib/systemd/linger") / user->pw_name).c_str(), F_OK) != 0 &&
+         ReadTextFile("/proc/self/cgroup").find(fmt::format("/user-{}.slice/", geteuid())) ==
+             std::string::npos;
+}
+
 void CreateOverflowDirectory(const std::string& name, size_t size) {
   if (IsCopyOnWrite(kOverflowDirectory)) {
     throw OperationError(fmt::format(
@@ -240,8 +253,9 @@ fs::path CreateFabricDirectory(const fs::path& run_directory, size_t size) {
   }
   for (;;) {
     if (auto directory = FindFabricDirectory(run_directory)) return *directory;
-    const bool fits_tmpfs =
-        access(kTmpfsDirectory, W_OK) == 0 && fs::space(kTmpfsDirectory).available >= size;
+    const bool fits_tmpfs = access(kTmpfsDirectory, W_OK) == 0 &&
+                            fs::space(kTmpfsDirectory).available >= size &&
+                            (!CanLogoutEmptyTmpfs() || IsCopyOnWrite(kOverflowDirectory));
     const auto names = ListDirectoryNames(GetIdentity(run_directory));
     const auto name = std::ranges::find(names, std::optional<fs::path>(), FindDirectory);
     // Another `suvi up` in this run directory may just have taken a name.

@@ -155,7 +155,7 @@ TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program, Start
                                 const PreviousProgram& previous_program) const {
   lock.RequireFabric();
   const SwitchId id = fault.target;
-  const Launcher launcher(directory_);
+  const Launcher launcher(directory_, wait_until);
   // It throws for a switch of another release, which must not be killed.
   const Counter& start_count = GetSharedState(id).counters().start_count;
   // The log comes first, so that a full file system ends no process. It must keep none dead either.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <poll.h>
 #include <sys/file.h>
 #include <sys/prctl.h>
 
@@ -14,6 +15,7 @@
 #include "daemon/control/control_server.h"
 #include "daemon/io/tap_device.h"
 #include "management/client/control_client.h"
+#include "management/launch/earlier_boot.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/holder_processes.h"
 #include "management/launch/machine.h"
@@ -34,8 +36,8 @@ namespace fs = std::filesystem;
 constexpr const char* kProcessName = "fabric+launcher";
 constexpr const char* kSocketName = "launcher.sock";
 constexpr const char* kContextFileName = "fabric.context";
-// A request takes milliseconds, and signals cannot interrupt the wait for it.
-constexpr std::chrono::seconds kResponseTimeout{10};
+// For a command without --timeout. A request takes milliseconds.
+constexpr std::chrono::seconds kResponseTimeout{30};
 // Cleaners of /tmp usually keep files for days.
 constexpr std::chrono::hours kFileTimeInterval{1};
 
@@ -61,9 +63,8 @@ FileDescriptor LockContextFile(const fs::path& directory) {
   return file;
 }
 
-nlohmann::json SendRequest(const fs::path& directory, const nlohmann::json& request) {
-  return ControlClient(directory, kSocketName, "the fabric's launcher", kResponseTimeout)
-      .SendRequest(request);
+bool WaitForResponse(const std::function<bool()>& condition) {
+  return WaitUntil(kResponseTimeout, condition);
 }
 
 // Keeps the programs that the switches have run executable, also for one that is dead.
@@ -154,8 +155,10 @@ void RunLauncher(const fs::path& directory) {
   }
 }
 
-Launcher::Launcher(const fs::path& directory)
-    : directory_(directory), process_(directory, kProcessName) {}
+Launcher::Launcher(const fs::path& directory, WaitFunction wait_until)
+    : directory_(directory),
+      process_(directory, kProcessName),
+      wait_until_(wait_until ? std::move(wait_until) : WaitForResponse) {}
 
 void Launcher::Start(bool creates_session) const {
   if (IsAlive()) return;
@@ -184,6 +187,7 @@ void Launcher::SpawnUnlessAlive(bool creates_session) const {
         "limits of `suvi up` may start it again; they are listed in {}",
         context_path.string()));
   }
+  DiscardTimesOfEarlierBoot(directory_);
   fs::remove(directory_ / kSocketName);
   const fs::path program = GetSwitchProgramPath(directory_).replace_filename("suvi");
   process_.SpawnProgram(program, {program.c_str(), kLauncherOption, directory_.c_str()},
@@ -204,21 +208,34 @@ void Launcher::Stop() const {
   if (fs::exists(directory_ / kContextFileName)) LockContextFile(directory_);
 }
 
+void Launcher::SendRequest(const nlohmann::json& request) const {
+  ControlClient client(directory_, kSocketName, "the fabric's launcher", kResponseTimeout);
+  client.WriteRequest(request);
+  // The usual response needs no second poll.
+  constexpr int kPollDurationMs = 20;
+  pollfd entry{.fd = client.connection().get(), .events = POLLIN};
+  const auto has_response = [&] { return poll(&entry, 1, kPollDurationMs) > 0; };
+  if (!has_response() && !wait_until_(has_response)) {
+    throw OperationError("the fabric's launcher did not respond before the timeout");
+  }
+  client.ReadResponse();
+}
+
 void Launcher::RequireReady(size_t descriptor_count) const {
   Start();
-  WaitUntil(kResponseTimeout, [&] { return fs::exists(directory_ / kSocketName) || !IsAlive(); });
-  SendRequest(directory_, {{"command", "check"}, {"descriptor_count", descriptor_count}});
+  wait_until_([&] { return fs::exists(directory_ / kSocketName) || !IsAlive(); });
+  SendRequest({{"command", "check"}, {"descriptor_count", descriptor_count}});
 }
 
 void Launcher::SpawnSwitch(const std::string& name, const SpawnOptions& options,
                            SwitchProgram program, const PreviousProgram& previous_program) const {
   RequireReady(0);
-  SendRequest(directory_, {{"command", "spawn"},
-                           {"name", name},
-                           {"options", options},
-                           {"program", program},
-                           {"previous_program_id", previous_program.id},
-                           {"previous_program", previous_program.path}});
+  SendRequest({{"command", "spawn"},
+               {"name", name},
+               {"options", options},
+               {"program", program},
+               {"previous_program_id", previous_program.id},
+               {"previous_program", previous_program.path}});
 }
 
 std::string Launcher::FindNetworkNamespace() const try {

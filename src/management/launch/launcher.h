@@ -5,8 +5,11 @@
 // that restarted it. It sleeps between requests, and forwarding does not depend on it.
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
+
 #include "base/units.h"
 #include "management/launch/switch_process.h"
+#include "management/launch/wait_until.h"
 
 namespace suvi {
 
@@ -26,7 +29,8 @@ struct PreviousProgram {
 // A handle.
 class Launcher {
  public:
-  explicit Launcher(const std::filesystem::path& directory);
+  // `wait_until` waits for each response; without it, that wait has a timeout of its own.
+  explicit Launcher(const std::filesystem::path& directory, WaitFunction wait_until = {});
 
   // Does nothing if the launcher runs. The first call defines the fabric's context, and a later one
   // throws OperationError if the caller has another.
@@ -57,9 +61,11 @@ class Launcher {
  private:
   // The caller holds the launcher's StartLock.
   void SpawnUnlessAlive(bool creates_session) const;
+  void SendRequest(const nlohmann::json& request) const;
 
   std::filesystem::path directory_;
   SwitchProcess process_;
+  WaitFunction wait_until_;
 };
 
 }  // namespace suvi

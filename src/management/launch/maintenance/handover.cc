@@ -17,7 +17,7 @@
 namespace suvi {
 namespace {
 
-// The last attempt has a lease of 16 s, which exceeds the timeout of a launcher's response.
+// The last attempt has a lease of 16 s.
 constexpr int kMaxAttemptCount = 5;
 
 WaitFunction MakeWaitFunction(Transaction& transaction) {
@@ -85,7 +85,7 @@ bool TryHandover(Transaction& transaction, SwitchId id, SwitchProgram program,
     renew_permit();
     // The owner would refuse an expired permit.
     if (!has_expired) {
-      Launcher(fabric.directory())
+      Launcher(fabric.directory(), MakeWaitFunction(transaction))
           .SpawnSwitch(name, options, program, transaction.GetPreviousProgram(id));
     }
     lock->Release();
@@ -128,7 +128,7 @@ void RequireUnpaused(const std::filesystem::path& directory, const std::string& 
 void PrepareHandovers(Transaction& transaction, std::span<const SwitchId> ids,
                       size_t descriptor_count, bool uses_installed_program) {
   const Fabric& fabric = transaction.fabric();
-  Launcher(fabric.directory()).RequireReady(descriptor_count);
+  Launcher(fabric.directory(), MakeWaitFunction(transaction)).RequireReady(descriptor_count);
   if (uses_installed_program)
     CheckSwitchProgram(fabric.directory(), fabric.topology().switches[ids.front()].name,
                        MakeWaitFunction(transaction));
@@ -158,7 +158,8 @@ void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program
 std::optional<TimePoint> StartDeadSwitch(Transaction& transaction, SwitchId id,
                                          SwitchProgram program, pid_t failed_pid) {
   const Fabric& fabric = transaction.fabric();
-  Launcher(fabric.directory()).RequireReady(CountRequiredDescriptors(fabric.topology(), {&id, 1}));
+  Launcher(fabric.directory(), MakeWaitFunction(transaction))
+      .RequireReady(CountRequiredDescriptors(fabric.topology(), {&id, 1}));
   const auto lock = transaction.LockStart(fabric.topology().switches[id].name);
   const pid_t pid = fabric.GetProcess(id).GetPid();
   if (pid != 0 && pid != failed_pid) return std::nullopt;
