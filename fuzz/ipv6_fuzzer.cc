@@ -81,6 +81,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                 fields->ports == static_cast<uint32_t>(key.GetTransportWord()));
   }
   IsListenerReport(*packet);
+  ParseListenerQuery(*packet);
   CheckReply([&](uint8_t* output) { return gateway.WriteEchoReply(*packet, output); });
   for (const IcmpError error : {IcmpError::kFragmentationNeeded, IcmpError::kPortUnreachable}) {
     CheckReply([&](uint8_t* output) { return gateway.WriteIcmpError(error, *packet, output); });

@@ -75,6 +75,8 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [report-page.md](report-page.md) | Explaining a slow run from its result files |
 | [reconfiguration.md](reconfiguration.md) | Changing the topology of a running fabric |
 | [transactions.md](transactions.md) | Leased drains, rollback, and what a killed command leaves |
+| [start-locks.md](start-locks.md) | A lock for each process's start, the identity of its program, and slow or hung |
+| [devices-without-arp.md](devices-without-arp.md) | Why a namespace's device resolves no neighbor |
 | [supervision.md](supervision.md) | Respawning switches in their fabric's context, and surviving a broken upgrade |
 | [admission.md](admission.md) | Keeping an outage from pausing its senders' other traffic |
 | [reorder-window.md](reorder-window.md) | Why a transit fault cost 57 periods, and what may widen the window |

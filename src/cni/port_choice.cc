@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "core/config/values.h"
+#include "management/client/control_client.h"
 #include "management/launch/host_namespace.h"
 #include "management/topology/name_index.h"
 #include "management/topology/servers.h"
@@ -57,6 +58,19 @@ std::vector<HostIndex> ListCandidates(const Fabric& fabric, const CniRequest& re
                   fmt::join(request.pool, ", "), fmt::join(request.requested_hosts, ", ")));
 }
 
+// A port without a connected host can still have a class connection, or frames that wait.
+bool IsPortInUse(const Fabric& fabric, HostIndex host) try {
+  const HostLocation location = GetHostLocation(fabric.topology(), host);
+  return fabric.IsHostConnected(host) ||
+         fabric
+             .SendRequest(location.rack,
+                          {{"command", "inspect_port"}, {"host_port", location.port}})
+             .at("is_in_use");
+} catch (const ControlConnectionError&) {
+  // The ToR is starting, and AddHostNamespace waits for it.
+  return false;
+}
+
 }  // namespace
 
 HostIndex ChooseFreeHost(const Fabric& fabric, const CniRequest& request) {
@@ -78,13 +92,12 @@ HostIndex ChooseFreeHost(const Fabric& fabric, const CniRequest& request) {
   });
   for (const HostIndex host : hosts) {
     const auto record = records.find(host);
-    const bool is_free = record == records.end() ? !fabric.IsHostConnected(host)
+    const HostLocation location = GetHostLocation(topology, host);
+    if (fabric.GetProcessStatus(location.rack).state != SwitchState::kRunning) continue;
+    const bool is_free = record == records.end() ? !IsPortInUse(fabric, host)
                                                  : !record->second.attachment_id.empty() &&
                                                        HasNamespaceEnded(record->second);
-    if (is_free && fabric.GetProcessStatus(GetHostLocation(topology, host).rack).state ==
-                       SwitchState::kRunning) {
-      return host;
-    }
+    if (is_free) return host;
   }
   throw CniError(
       CniErrorCode::kTryAgainLater,

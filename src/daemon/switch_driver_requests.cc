@@ -63,6 +63,7 @@ nlohmann::json FormatMapJson(const FabricMap& map) {
 nlohmann::json FormatPortJson(const HostPortIo& host_port, SharedState state, size_t port) {
   return {{"is_open", dynamic_cast<const FailedHostPort*>(&host_port) == nullptr},
           {"is_tap", host_port.is_tap()},
+          {"is_in_use", host_port.IsInUse()},
           {"has_tap_device", host_port.has_tap_device()},
           {"read_size", state.counters().host_ports[port].GetReadSize()},
           {"max_unread_size", host_port.GetMaxUnreadSize()}};

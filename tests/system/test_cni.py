@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import shutil
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -312,3 +313,11 @@ def test_routes_that_a_later_plugin_moves_to_another_table_stay_there(make_fabri
         fabric, hosts=[{"host": 1, "prefixes": ["10.1.0.0/16"]}]).stderr
     assert "10.1.0.0/16" in run_ip(container.namespace, "route show table 100")
     assert run_ip(container.namespace, "route") == ""
+
+
+@REQUIRES_ROOT
+def test_port_with_only_a_class_connection_is_not_free(fabric, make_container):
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.bind(f"\0{os.getpid()}-suvi-class=bulk")
+        connection.connect(fabric.query("status")["hosts"][0]["socket"])
+        assert make_container(fabric).add() == "198.18.0.3"

@@ -176,6 +176,12 @@ def append_to_topology(fabric, text):
         file.write(text + "\n")
 
 
+def add_local_address(namespace, address):
+    """Returns once Linux has activated the address, which a work queue does."""
+    run_ip(namespace, f"address add {address}/128 dev lo")
+    wait_until(lambda: f"local {address} " in run_ip(namespace, "route show table all"))
+
+
 def test_apply_adds_ipv6_and_moves_a_prefix(make_fabric):
     fabric = make_fabric()
     fabric.generate("--set=probe_period=50ms", "--set=batch_interval=2ms")
@@ -187,12 +193,12 @@ def test_apply_adds_ipv6_and_moves_a_prefix(make_fabric):
         fabric.topology.write_text(
             base_text + f'hosts: [{{host: {owner}, prefixes: ["2001:db8:1::/64"]}}]\n')
         fabric.run("apply", fabric.topology)
-        run_ip(get_namespace(fabric, owner), "address add 2001:db8:1::9/128 dev lo")
+        add_local_address(get_namespace(fabric, owner), "2001:db8:1::9")
         ping(fabric, 0, "2001:db8:1::9")
         ping(fabric, owner, "fd00:5::2", "-I", "2001:db8:1::9")
         run_ip(get_namespace(fabric, owner), "address delete 2001:db8:1::9/128 dev lo")
     assert list_counted_problems(fabric) == {}
-    run_ip(get_namespace(fabric, 4), "address add 2001:db8:1::9/128 dev lo")
+    add_local_address(get_namespace(fabric, 4), "2001:db8:1::9")
     ping(fabric, 4, "fd00:5::2", "-I", "2001:db8:1::9", "-W0.1", expected_status=1)
     wait_until(lambda: list_counted_problems(fabric) == {"invalid_source": 1})
     for text in (base_text.replace(NETWORK6, "fd00:6::/48"),

@@ -150,3 +150,17 @@ def test_prefix_is_reached_by_the_rail_of_its_owner(make_fabric):
     assert [get_output_device(namespace, f"10.{host}.0.1") for host in (5, 7)] == ["eth0", "eth1"]
     fabric.run("netns", "delete", 2)
     assert "10.7.0.0/16" in run_ip(namespace, "route show dev eth0")
+
+
+def test_port_that_may_use_all_sources_takes_no_other_rail(make_fabric):
+    fabric = make_fabric()
+    fabric.generate(rails=2, network6="fd00:5::/48")
+    with fabric.topology.open("a") as topology:
+        topology.write('hosts: [{host: 0, sources: [0.0.0.0/0, "::/0"]}]\n')
+    fabric.start()
+    add_namespaces(fabric, "server-0")
+    namespace = get_namespace(fabric, 0)
+    run_ip(namespace, "address add 10.9.0.1/32 dev lo", "address add 2001:db8::1/128 dev lo")
+    for destination, source in (("198.18.3.3", "10.9.0.1"), ("fd00:5:0:301::2", "2001:db8::1")):
+        assert get_output_device(namespace, destination) == "eth1"
+        assert get_output_device(namespace, f"{destination} from {source}") == "eth0"

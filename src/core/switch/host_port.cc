@@ -27,7 +27,9 @@ bool IsMulticast(Bytes mac) { return (mac[0] & 1) != 0; }
 bool IsForOtherStation(Bytes frame, const MacAddress& own_mac) {
   MacAddress destination;
   std::copy_n(frame.begin(), destination.size(), destination.begin());
-  return destination != own_mac && destination != MacAddress{};
+  // A device with IFF_NOARP sends to its own address.
+  return destination != own_mac && destination != MacAddress{} &&
+         !std::ranges::equal(destination, frame.subspan(destination.size(), destination.size()));
 }
 
 // A bridge with two ports returns a ToR's broadcast frames to the fabric.
@@ -294,6 +296,10 @@ void HostPort::ForwardPacket(IpPacket packet, Bytes source_mac) {
     return drop_packet(LossReason::kTooBig, IcmpError::kFragmentationNeeded);
   }
   if (packet.ttl() < 2) return drop_packet(LossReason::kHostTtl, IcmpError::kTimeExceeded);
+  if (*destination == HostLocation{context_.config.id, index_} && flow.source != flow.destination &&
+      loop_filter_.IsLooping(flow, packet.ttl(), context_.now)) {
+    return drop_packet(LossReason::kNoSuchHost, IcmpError::kHostUnreachable);
+  }
 
   const TrafficClass traffic_class = context_.classes.Classify(packet.dscp(), flow);
   last_class_ = traffic_class;

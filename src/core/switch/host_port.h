@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/gateway/ipv6_gateway.h"
+#include "core/gateway/loop_filter.h"
 #include "core/gateway/neighbor.h"
 #include "core/gateway/reply_permits.h"
 #include "core/switch/client_history.h"
@@ -154,6 +155,7 @@ class HostPort {
   Neighbor neighbor_;
   // No error of a kind is sent before its time.
   std::map<IcmpError, TimePoint> next_error_times_;
+  LoopFilter loop_filter_;
   // Packets that were staged for an earlier connection, and precede those of `egress_`.
   PacketQueue unstaged_;
   // Frames in the order in which they are written.

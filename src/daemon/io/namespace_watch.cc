@@ -8,10 +8,12 @@
 
 #include <fstream>
 #include <set>
+#include <sstream>
 
 #include "base/errors.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/io/qdisc_drop_reader.h"
+#include "daemon/io/tap_device.h"
 
 namespace suvi {
 namespace {
@@ -20,6 +22,8 @@ namespace fs = std::filesystem;
 
 constexpr Duration kCheckInterval = std::chrono::seconds(1);
 constexpr int kMaxSearchPassCount = 64;
+// In the socket tables of /proc/net.
+constexpr int kInodeFieldNumber = 10;
 
 // Omits what it cannot read, such as the threads of a process that has exited.
 std::vector<fs::path> ListDirectory(const fs::path& directory) {
@@ -119,6 +123,37 @@ uint64_t CountClosingTcpBytes(const FileDescriptor& namespace_file, int device_i
   return 0;
 }
 
+// Returns the targets that links in /proc/PID/fd have for the namespace's bound sockets. A closed
+// TCP socket has no inode, and a tunnel's socket has no link.
+std::set<fs::path> ListSocketLinks(const FileDescriptor& namespace_file) try {
+  const NamespaceScope scope(namespace_file);
+  std::vector<std::string> tables = {"udp", "udp6", "raw", "raw6", "icmp", "icmp6"};
+  for (const std::string suffix : {"", "6"}) {
+    if (HasTcpSockets("/proc/thread-self/net/sockstat" + suffix)) tables.push_back("tcp" + suffix);
+  }
+  std::set<fs::path> links;
+  for (const std::string& name : tables) {
+    std::ifstream table("/proc/thread-self/net/" + name);
+    for (std::string line; std::getline(table, line);) {
+      std::istringstream fields(line);
+      std::string inode;
+      for (int index = 0; index < kInodeFieldNumber; ++index) fields >> inode;
+      if (inode != "0" && std::isdigit(inode.front()) != 0) links.insert("socket:[" + inode + "]");
+    }
+  }
+  return links;
+} catch (const std::system_error&) {
+  return {};
+}
+
+void DeleteDevice(const FileDescriptor& namespace_file, const TapRecord& record) try {
+  const NamespaceScope scope(namespace_file);
+  if (!FindDeviceName(record)) return;
+  RouteSocket().SendRequest(RTM_DELLINK, NLM_F_ACK, ifinfomsg{.ifi_index = record.device_index});
+} catch (const std::system_error& error) {
+  if (error.code().value() != ENODEV) PrintWarning(error.what());
+}
+
 uint64_t CountQdiscPackets(const FileDescriptor& namespace_file, int device_index) try {
   const NamespaceScope scope(namespace_file);
   RouteSocket socket;
@@ -169,7 +204,8 @@ bool NamespaceWatch::IsAbandoned() {
   if (!namespace_file_.is_open() || IsReference(reference_path_)) return false;
   // The mount option hidepid hides every process that this one may not trace.
   const bool are_processes_hidden = !ReadFileId("/proc/1/stat");
-  if (are_processes_hidden || HasOtherMount() || MayHaveThread()) return false;
+  if (are_processes_hidden || HasOtherMount() || MayHaveThread() || MayHaveDescriptor())
+    return false;
   // A name in a directory that this process may not read can still exist.
   return access(reference_path_.c_str(), F_OK) == 0 || errno != EACCES;
 }
@@ -229,6 +265,25 @@ bool NamespaceWatch::MayHaveThread() {
   return is_inconclusive_;
 }
 
+bool NamespaceWatch::MayHaveDescriptor() {
+  const std::set<fs::path> socket_links = ListSocketLinks(namespace_file_);
+  const fs::path namespace_link = fmt::format("net:[{}]", file_ids_[0].value_or(FileId()).second);
+  for (const fs::path& process : ListDirectory("/proc")) {
+    // Switches and commands open the namespace only to examine or configure it.
+    if (ReadThreadName(process).value_or("suvi").starts_with("suvi")) continue;
+    std::error_code error;
+    for (fs::directory_iterator entry(process / "fd", error); entry != end(entry);
+         entry.increment(error)) {
+      const fs::path link = fs::read_symlink(*entry, error);
+      if (link == namespace_link) reference_path_ = *entry;
+      if (link == namespace_link || socket_links.contains(link)) return true;
+      if (error == std::errc::permission_denied) break;
+    }
+    if (error == std::errc::permission_denied && !socket_links.empty()) return true;
+  }
+  return false;
+}
+
 NamespaceWatch::Status NamespaceWatch::ReadStatus() {
   if (!IsAbandoned()) return {};
   return {true, CountUnsentPackets(namespace_file_, record_.device_index)};
@@ -236,6 +291,12 @@ NamespaceWatch::Status NamespaceWatch::ReadStatus() {
 
 bool NamespaceWatch::ReleaseIfAbandoned(TimePoint now,
                                         const std::function<bool()>& has_port_input) {
+  if (deletion_.valid()) {
+    if (IsRunning(deletion_)) return false;
+    deletion_.get();
+    namespace_file_ = {};
+    return true;
+  }
   if (!status_.valid()) {
     if (now < next_check_time_ || !namespace_file_.is_open()) return false;
     next_check_time_ = now + kCheckInterval;
@@ -243,7 +304,7 @@ bool NamespaceWatch::ReleaseIfAbandoned(TimePoint now,
     status_ =
         std::async(std::launch::async | std::launch::deferred, [this] { return ReadStatus(); });
   }
-  if (status_.wait_for(Duration::zero()) == std::future_status::timeout) return false;
+  if (IsRunning(status_)) return false;
   const Status status = status_.get();
   if (!status.is_abandoned) return false;
   const uint64_t previous_tcp_size =
@@ -260,8 +321,10 @@ bool NamespaceWatch::ReleaseIfAbandoned(TimePoint now,
   } catch (const std::system_error& error) {
     PrintWarning(error.what());
   }
-  namespace_file_ = {};
-  return true;
+  deletion_ = std::async(std::launch::async | std::launch::deferred, [this] {
+    if (!record_.namespace_name.empty()) DeleteDevice(namespace_file_, record_);
+  });
+  return false;
 }
 
 }  // namespace suvi

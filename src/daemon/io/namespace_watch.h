@@ -20,8 +20,9 @@ struct UnsentPackets {
 // For the namespace and the device of `record`. Zero if the namespace is gone.
 UnsentPackets CountUnsentPackets(const TapRecord& record);
 
-// Finds out when an attached namespace has lost its last process and its last name other than the
-// fabric's. The kernel would then destroy it, but for that name and the open TAP device.
+// Finds out when an attached namespace has lost its last process, descriptor, bound socket and name
+// other than the fabric's. The kernel would then destroy it, but for that name and the open TAP
+// device.
 class NamespaceWatch {
  public:
   // `namespace_file` is closed if the namespace is gone. An abandoned one is kept while its
@@ -33,13 +34,12 @@ class NamespaceWatch {
   bool IsAbandoned();
   // The last IsAbandoned was false only because processes exited too often during its search.
   [[nodiscard]] bool is_inconclusive() const { return is_inconclusive_; }
-  // Checks at most once a second. Returns true when it has removed the fabric's name.
+  // Checks at most once a second. Returns true when it has removed the fabric's name, and the
+  // device of a named namespace, so that a sender that it has missed gets an error.
   // `has_port_input` tells whether frames that have left the qdiscs still wait.
   bool ReleaseIfAbandoned(TimePoint now, const std::function<bool()>& has_port_input);
   // While it is true, the destructor blocks.
-  [[nodiscard]] bool IsChecking() const {
-    return status_.valid() && status_.wait_for(Duration::zero()) == std::future_status::timeout;
-  }
+  [[nodiscard]] bool IsChecking() const { return IsRunning(status_) || IsRunning(deletion_); }
 
  private:
   struct Status {
@@ -50,11 +50,17 @@ class NamespaceWatch {
   // A device and an inode.
   using FileId = std::pair<dev_t, ino_t>;
 
+  template <typename Result>
+  static bool IsRunning(const std::future<Result>& result) {
+    return result.valid() && result.wait_for(Duration::zero()) == std::future_status::timeout;
+  }
   static std::optional<FileId> ReadFileId(const std::filesystem::path& path);
   [[nodiscard]] bool IsReference(const std::filesystem::path& path) const;
   [[nodiscard]] bool HasOtherMount() const;
   // Also true if processes exit too often for a conclusive search.
   bool MayHaveThread();
+  // Whether a process outside it has its descriptor, or one of its bound sockets.
+  bool MayHaveDescriptor();
   // Takes tens of milliseconds, so it runs on a thread.
   Status ReadStatus();
 
@@ -76,6 +82,7 @@ class NamespaceWatch {
   uint64_t closing_tcp_size_ = 0;
   // While it is valid, its thread owns reference_path_ and is_inconclusive_.
   std::future<Status> status_;
+  std::future<void> deletion_;
 };
 
 }  // namespace suvi

@@ -61,6 +61,11 @@ class RouteSocket {
   std::vector<std::byte> SendRequest(uint16_t type, uint16_t flags, const NetlinkRequest& request) {
     return SendBytes(type, flags, request.bytes());
   }
+  // For an entry of RequestDump.
+  std::vector<std::byte> SendRequest(uint16_t type, uint16_t flags,
+                                     const std::vector<std::byte>& entry) {
+    return SendBytes(type, flags, entry);
+  }
   // Returns the payload of each entry of a table. Throws as SendRequest does.
   template <typename Payload>
   std::vector<std::vector<std::byte>> RequestDump(uint16_t type, const Payload& payload) {

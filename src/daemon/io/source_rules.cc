@@ -17,6 +17,7 @@ constexpr uint8_t kRuleProtocol = 83;
 // Of the rule for a prefix of length 0. Longer prefixes precede it, and the rule for the main table
 // precedes all. The kernel's rule for that has 32766.
 constexpr uint32_t kLastRulePriority = 32733;
+constexpr uint32_t kBlockingRulePriority = 32603;
 constexpr uint32_t kNoDeviceGroup = UINT32_MAX;
 
 struct Rule {
@@ -27,6 +28,8 @@ struct Rule {
 
   uint32_t table = RT_TABLE_MAIN;
   IpPrefix source;
+  // The table then only names the device.
+  bool is_blocking = false;
 };
 
 // `type` is RTM_NEWRULE or RTM_DELRULE. It is no error if the rule is in that state already.
@@ -37,9 +40,12 @@ void ChangeRule(uint16_t type, const Rule& rule) try {
       type, NLM_F_ACK | (type == RTM_NEWRULE ? NLM_F_CREATE | NLM_F_EXCL : 0),
       NetlinkRequest(fib_rule_hdr{.family = GetAddressFamily(address),
                                   .src_len = static_cast<uint8_t>(length),
-                                  .action = FR_ACT_TO_TBL})
+                                  .action = static_cast<uint8_t>(
+                                      rule.is_blocking ? FR_ACT_UNREACHABLE : FR_ACT_TO_TBL)})
           .AddAttribute(FRA_PRIORITY,
-                        kLastRulePriority - (is_main ? address.bit_count() + 1 : length))
+                        rule.is_blocking
+                            ? kBlockingRulePriority
+                            : kLastRulePriority - (is_main ? address.bit_count() + 1 : length))
           .AddAttribute(FRA_TABLE, rule.table)
           .AddAddress(FRA_SRC, address)
           .AddAttribute(FRA_SUPPRESS_IFGROUP, is_main ? kPortDeviceGroup : kNoDeviceGroup)
@@ -55,7 +61,8 @@ std::set<Rule> ListRules() try {
     fib_rule_hdr header{};
     std::memcpy(&header, entry.data(), sizeof header);
     rules.insert({ReadAttribute<fib_rule_hdr, uint32_t>(entry, FRA_TABLE),
-                  {ReadAddress<fib_rule_hdr>(entry, FRA_SRC, header.family), header.src_len}});
+                  {ReadAddress<fib_rule_hdr>(entry, FRA_SRC, header.family), header.src_len},
+                  header.action == FR_ACT_UNREACHABLE});
   }
   return rules;
 } catch (const std::system_error& error) {
@@ -75,9 +82,18 @@ void SetSourceRules(int device_index, const std::set<IpPrefix>& sources) {
     ChangeRule(RTM_NEWRULE, {table, source});
   }
   for (const Rule& rule : ListRules()) {
-    if (rule.table == table && !sources.contains(rule.source)) ChangeRule(RTM_DELRULE, rule);
+    if (rule.table == table && (rule.is_blocking || !sources.contains(rule.source)))
+      ChangeRule(RTM_DELRULE, rule);
   }
   RemoveUnusedSourceRules();
+}
+
+void SetBlockedSources(int device_index, const std::set<IpPrefix>& sources) {
+  const uint32_t table = GetPortTable(device_index);
+  for (const Rule& rule : ListRules()) {
+    if (rule.table == table && rule.is_blocking) ChangeRule(RTM_DELRULE, rule);
+  }
+  for (const IpPrefix& source : sources) ChangeRule(RTM_NEWRULE, {table, source, true});
 }
 
 void RemoveUnusedSourceRules() {

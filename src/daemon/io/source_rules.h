@@ -24,6 +24,9 @@ constexpr uint32_t GetPortTable(int device_index) { return kFirstPortTable + dev
 
 // Gives the device's table exactly these sources, and touches no rule that stays.
 void SetSourceRules(int device_index, const std::set<IpPrefix>& sources);
+// Makes each lookup with one of `sources` fail, until the next call or the device's deletion. This
+// rule precedes the others, and also serves a namespace with one port.
+void SetBlockedSources(int device_index, const std::set<IpPrefix>& sources);
 // Removes the rules of deleted devices, and with the last of them the rule for the main table.
 void RemoveUnusedSourceRules();
 

@@ -296,7 +296,7 @@ DeviceLocation FindRecordedDevice(const TapRecord& record) {
   DeviceLocation location{.namespace_file = OpenNamespace(record)};
   if (!location.namespace_file.is_open()) return {};
   const NamespaceScope scope(location.namespace_file);
-  if (FindName(record.device_index)) location.index = record.device_index;
+  if (FindDeviceName(record)) location.index = record.device_index;
   return location;
 }
 
@@ -343,6 +343,10 @@ bool HasCarrier(int device_index) {
 }
 
 std::optional<std::string> FindDeviceName(const TapRecord& record) {
+  // Another device can have the index of a deleted one.
+  if (!record.device_alias.empty() && FindIndex(record.device_alias) != record.device_index) {
+    return std::nullopt;
+  }
   return FindName(record.device_index);
 }
 
@@ -388,6 +392,8 @@ TapDevice CreateTapDevice(const std::filesystem::path& run_directory, HostIndex 
   } else {
     record.creation_id = DrawCreationId();
     record.device_index = index;
+    record.device_alias = FormatDeviceAlias(record.creation_id);
+    ChangeDeviceAlias(RTM_NEWLINKPROP, index, record.device_alias);
     WriteTapRecord(run_directory, host, record);
     if (is_multi_queue) RetainCounterInNamespace(device.counter);
   }

@@ -151,6 +151,7 @@ void TapHostPort::CreateMonitor(DeviceLocation location) {
   // NOLINTNEXTLINE(modernize-make-unique): its members cannot be moved.
   monitor_.reset(
       new Monitor{DeviceWatch(location.index, device_mac_),
+                  MacAnnouncer(config_.addresses, {config_.id, storage_.port}, location.index),
                   CreateRefresher(config_, storage_.port, *device_, location.index, taken_frames_),
                   QdiscDropReader(location.index, device_->counter),
                   NamespaceWatch({.attached_path = "/", .device_index = location.index},
@@ -348,6 +349,7 @@ void TapHostPort::HandleDeviceChanges(TimePoint now) {
     output_.ReaddressKeptFrames(old_address, monitor_->watch.address());
   }
   needs_drop_check_ |= has_changed;
+  if (monitor_->announcer.Update(now, connection_time_, has_changed)) BeginConnection(now);
   const std::optional<bool> is_forwarding = monitor_->refresher.PollRefresh(has_changed, now);
   // While another refresh runs, the result can be older than a notification.
   const bool is_verified = !monitor_->refresher.is_refreshing();
@@ -394,9 +396,11 @@ void TapHostPort::FinishReading() {
   if (monitor_ && monitor_->credits) monitor_->credits->Poll(*reader_);
 }
 
-void TapHostPort::PeekFrames(TimePoint /*now*/, const std::function<void(Bytes)>& visit) {
+void TapHostPort::PeekFrames(TimePoint now, const std::function<void(Bytes)>& visit) {
   if (is_input_paused_) ReadDevice();
   input_->PeekNeighborFrames(connection_time_, visit);
+  if (!monitor_ || !is_connected() || is_interface_down_) return;
+  monitor_->announcer.Announce(now, monitor_->watch.address(), visit);
 }
 
 void TapHostPort::ReadDevice() {
@@ -453,7 +457,8 @@ std::optional<Bytes> TapHostPort::ReadFrame(ClassSet /*readable_classes*/) {
 }
 
 bool TapHostPort::WriteDevice(std::span<const iovec> pieces) {
-  if (!is_connected()) return false;
+  // A device that has been down gets no frame before BeginBatch has looked at its addresses.
+  if (!is_connected() || is_interface_down_) return false;
   if (writev(device_->queues[0].get(), pieces.data(), static_cast<int>(pieces.size())) >= 0) {
     return true;
   }

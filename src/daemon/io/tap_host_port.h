@@ -6,6 +6,7 @@
 #include "daemon/io/device_watch.h"
 #include "daemon/io/frame_coalescer.h"
 #include "daemon/io/host_port_io.h"
+#include "daemon/io/mac_announcer.h"
 #include "daemon/io/namespace_watch.h"
 #include "daemon/io/tap_credits.h"
 #include "daemon/io/tap_loss_account.h"
@@ -38,7 +39,8 @@ class TapHostPort final : public HostPortIo {
   [[nodiscard]] bool is_tap() const override { return true; }
   [[nodiscard]] bool has_tap_device() const override { return device_ != nullptr; }
   [[nodiscard]] uint64_t connection_id() const override {
-    return device_ && is_forwarding_ ? connection_id_ : 0;
+    const bool is_activating = monitor_ && monitor_->announcer.is_activating();
+    return device_ && is_forwarding_ && !is_activating ? connection_id_ : 0;
   }
   [[nodiscard]] bool HasBufferedFrame(ClassSet /*readable_classes*/) const override {
     return input_->HasAcceptedFlow() || (reader_ && reader_->HasReadableQueue());
@@ -65,6 +67,7 @@ class TapHostPort final : public HostPortIo {
   // All that is bound to the device's present namespace and index.
   struct Monitor {
     DeviceWatch watch;
+    MacAnnouncer announcer;
     DeviceRefresher refresher;
     QdiscDropReader drop_reader;
     // Only outside the record's namespace, which the monitor's sockets must not keep alive.

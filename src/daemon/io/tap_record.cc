@@ -125,15 +125,18 @@ uint64_t DrawCreationId() {
   return std::uniform_int_distribution<uint64_t>(1, INT64_MAX)(device);
 }
 
+std::string FormatDeviceAlias(uint64_t creation_id) {
+  return fmt::format("{}{:08x}", kDeviceAliasPrefix, static_cast<uint32_t>(creation_id));
+}
+
 void RecordTapPort(const std::filesystem::path& run_directory, HostIndex host,
                    const std::string& device_name) {
   const uint64_t id = DrawCreationId();
-  WriteTapRecord(
-      run_directory, host,
-      {.device_name = device_name,
-       .is_owned = if_nametoindex(device_name.c_str()) == 0,
-       .creation_id = id,
-       .device_alias = fmt::format("{}{:08x}", kDeviceAliasPrefix, static_cast<uint32_t>(id))});
+  WriteTapRecord(run_directory, host,
+                 {.device_name = device_name,
+                  .is_owned = if_nametoindex(device_name.c_str()) == 0,
+                  .creation_id = id,
+                  .device_alias = FormatDeviceAlias(id)});
 }
 
 }  // namespace suvi

@@ -33,7 +33,7 @@ struct TapRecord {
   int device_index = 0;
   // See ReadNamespaceId.
   std::string namespace_id;
-  // Of a `taps` device: a unique alternative name, which the ToR gives it. Unlike its name and its
+  // A unique alternative name of the device. Unlike its name and its
   // index, that stays the same in another namespace.
   std::string device_alias;
   // See tap_programs.h.
@@ -65,6 +65,7 @@ void RemoveHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex
 
 // Returns a value for TapRecord::creation_id.
 uint64_t DrawCreationId();
+std::string FormatDeviceAlias(uint64_t creation_id);
 
 // For a new directory. Until ClearNoTapRecords or WriteTapRecord, no read then looks up a missing
 // name, which takes the directory's lock on a tmpfs; see journal/fabric-start.md.

@@ -19,6 +19,7 @@
 #include "daemon/daemon_interface.h"
 #include "daemon/holder/holder_requests.h"
 #include "daemon/io/namespace_watch.h"
+#include "daemon/io/route_socket.h"
 #include "daemon/io/tap_loss_account.h"
 #include "management/client/control_client.h"
 #include "management/launch/apply/port_changes.h"
@@ -29,6 +30,7 @@
 #include "management/launch/machine.h"
 #include "management/launch/namespace_names.h"
 #include "management/launch/port_drain.h"
+#include "management/launch/send_barrier.h"
 
 namespace suvi {
 namespace {
@@ -225,7 +227,7 @@ NamespacePorts SelectNamespacePorts(const Fabric& fabric,
   return ports;
 }
 
-// For the thread's namespace. Returns false as ReconcileHostRoutes does. The device of `new_host`
+// For the thread's namespace. Returns false as ReconcileHostPort does. The device of `new_host`
 // gets its address if it has none; another such device is left alone.
 bool ReconcilePorts(const Fabric& fabric, const NamespacePorts& ports,
                     std::optional<HostIndex> new_host = std::nullopt) {
@@ -234,18 +236,17 @@ bool ReconcilePorts(const Fabric& fabric, const NamespacePorts& ports,
   bool is_complete = true;
   // No port gets a route before the others' sources have their rules.
   for (const auto& [host, record] : ports) {
-    if (host != new_host && !IsHostAddressActive(topology, host, record)) continue;
+    const bool is_active = IsHostAddressActive(topology, host, record);
+    if (host != new_host && !is_active) continue;
     running_addresses[host] = ReadTorConfig(fabric, GetHostLocation(topology, host).rack).addresses;
-    is_complete &= ReconcileSourceRouting(topology, running_addresses[host], host, ports);
+    if (is_active) ReconcileSourceRouting(topology, running_addresses[host], host, ports);
   }
-  const auto reconcile_routes = [&](HostIndex host) {
-    ActivateHostAddress(topology, host, ports.at(host));
-    is_complete &= ReconcileHostRoutes(topology, running_addresses.at(host), host, ports);
-  };
   // The new port gets the prefixes of its rail before the others lose them.
-  if (new_host) reconcile_routes(*new_host);
+  if (new_host) {
+    is_complete &= ReconcileHostPort(topology, running_addresses.at(*new_host), *new_host, ports);
+  }
   for (const auto& [host, addresses] : running_addresses) {
-    if (host != new_host) reconcile_routes(host);
+    if (host != new_host) is_complete &= ReconcileHostPort(topology, addresses, host, ports);
   }
   return is_complete;
 }
@@ -268,6 +269,15 @@ void ReconcileRemainingPorts(const Fabric& fabric, const std::string& namespace_
     return other.second.namespace_id == namespace_id && HasNamespace(other.second);
   });
   if (entry != records.end()) ReconcileNamespace(fabric, records, entry->second);
+}
+
+// Sets the device down, so that the ToR keeps the packets for it until it has its addresses. Turns
+// its neighbor discovery off; see daemon/io/mac_announcer.h.
+void PrepareUnusedDevice(int device_index) {
+  RouteSocket().SendRequest(
+      RTM_SETLINK, NLM_F_ACK,
+      ifinfomsg{
+          .ifi_index = device_index, .ifi_flags = IFF_NOARP, .ifi_change = IFF_NOARP | IFF_UP});
 }
 
 // Creates and configures whatever the namespace of `record` lacks.
@@ -293,10 +303,9 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
                        topology.switches[location.rack].host_ports[location.port].rate,
                        HostAddresses::FromPlan(topology.addresses, location), topology.classes});
     }
-    ReconcilePorts(
-        fabric,
-        SelectNamespacePorts(fabric, ListTapRecords(fabric.directory()), record.namespace_id),
-        host);
+    if (!HasCarrier(record.device_index) && !IsHostAddressActive(topology, host, record)) {
+      PrepareUnusedDevice(record.device_index);
+    }
   }
   const auto get_tor_state = [&] { return fabric.GetProcessStatus(location.rack).state; };
   // The file exists while the port is a stream port, and tells that to the ToR's next process.
@@ -307,11 +316,17 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
   if (is_new_device || (tor_state == SwitchState::kPaused && exists(socket_path)) ||
       (tor_state == SwitchState::kRunning && !UsesRecordedDevice(fabric, host, record))) {
     ReloadHostPort(fabric, location);
-    if (HasOpenDevice(fabric, location)) return;
-    throw OperationError(fmt::format("{} cannot open {} in {}; do both have the same /run/netns?",
-                                     topology.switches[location.rack].name, record.device_name,
-                                     GetNamespacePath(record.namespace_name).string()));
+    if (!HasOpenDevice(fabric, location)) {
+      throw OperationError(fmt::format("{} cannot open {} in {}; do both have the same /run/netns?",
+                                       topology.switches[location.rack].name, record.device_name,
+                                       GetNamespacePath(record.namespace_name).string()));
+    }
   }
+  // Only now can a program of the namespace send on a new device.
+  const NamespaceScope scope(record);
+  ReconcilePorts(
+      fabric, SelectNamespacePorts(fabric, ListTapRecords(fabric.directory()), record.namespace_id),
+      host);
 }
 
 void RemoveNamespace(const Fabric& fabric, HostIndex host, const TapRecord& record) {
@@ -330,6 +345,8 @@ void RemoveNamespace(const Fabric& fabric, HostIndex host, const TapRecord& reco
     // Both requests fail for a paused ToR, and the second beside a stream client.
     const bool is_open = tor_pid != 0 && HasOpenDevice(fabric, location);
     if (tor_pid != 0 && !is_open) ReloadHostPort(fabric, location);
+    const SendBarrier barrier(fabric.topology().addresses, location, record);
+    WaitForSentPackets(fabric, location, record, /*can_send=*/false);
     // The device goes first, so that the host never sends on one that no port counts.
     DeleteTapDevice(record);
     FinishDeviceRemoval(fabric, location, record, counter);
@@ -431,6 +448,11 @@ void CreateOrRepairNamespace(const Fabric& fabric, HostIndex host,
     }
     RemoveHiddenTapRecord(fabric.directory(), host);
     ReconcileRemainingPorts(fabric, record.namespace_id);
+    // The ToR may have opened the device already.
+    if (fabric.GetProcessStatus(location.rack).state == SwitchState::kRunning &&
+        !exists(fabric.GetHostSocketPath(host))) {
+      ReloadHostPort(fabric, location);
+    }
     throw;
   }
 }

@@ -12,6 +12,7 @@
 #include "daemon/io/permanent_neighbors.h"
 #include "daemon/io/source_rules.h"
 #include "management/launch/iproute.h"
+#include "management/launch/wait_until.h"
 #include "management/topology/servers.h"
 
 namespace suvi {
@@ -184,106 +185,106 @@ std::set<IpPrefix> ListSources(const AddressPlan& addresses, HostLocation host) 
   return sources;
 }
 
-// Gives the device its IPv6 address, if the ToR has IPv6 and the device lacks that.
-void ActivateIpv6Address(const AddressPlan& running_addresses, HostLocation host,
-                         const TapRecord& record) {
-  const IpAddress address = running_addresses.GetIpv6HostAddress(host);
-  if (!running_addresses.has_ipv6() || HasActiveAddress(record.device_name, address)) return;
-  // The address and the routes are static, and no other station is on the link.
-  for (const auto& [name, value] : {std::pair("accept_ra", "0"), std::pair("accept_dad", "0"),
-                                    std::pair("disable_ipv6", "0")}) {
-    WriteTextFile(fmt::format("/proc/sys/net/ipv6/conf/{}/{}", record.device_name, name), value);
+// A rule for all sources would also match an unbound socket, and take it from its destination's
+// rail. These prefixes cover the same addresses, apart from those that no IPv4 packet has.
+std::set<IpPrefix> ExcludeUnboundSockets(std::set<IpPrefix> sources) {
+  if (sources.erase(ParseIpPrefix("0.0.0.0/0")) > 0) {
+    for (int length = 1; length <= 8; ++length) {
+      sources.insert({Ipv4Address{1} << (32 - length), length});
+    }
   }
-  RunIprouteCommand(
-      {"ip", "-batch", "-"},
-      fmt::format("link set dev {0} up\naddress replace {1}/{2} dev {0} nodad\n",
-                  record.device_name, FormatIpAddress(address), AddressPlan::kPortPrefixLength));
+  // An IPv6 rule with any longer prefix needs a source.
+  if (sources.erase(ParseIpPrefix("::/0")) > 0) {
+    sources.insert({ParseIpPrefix("::/1"), ParseIpPrefix("8000::/1")});
+  }
+  return sources;
 }
 
-}  // namespace
+// Returns false as ReconcileHostPort does.
+bool ReconcileSourceRules(const Topology& topology, const AddressPlan& running_addresses,
+                          HostIndex host, const NamespacePorts& ports) {
+  const HostLocation location = GetHostLocation(topology, host);
+  std::set<IpPrefix> sources;
+  if (ports.size() > 1) sources = ListSources(topology.addresses, location);
+  const size_t lasting_count = sources.size();
+  if (ports.size() > 1) sources.merge(ListSources(running_addresses, location));
+  SetSourceRules(ports.at(host).device_index, ExcludeUnboundSockets(sources));
+  return sources.size() == lasting_count;
+}
 
-bool HasActiveAddress(const std::string& device_name, IpAddress address) {
-  ifaddrs* entries = nullptr;
-  CheckSystemCall(getifaddrs(&entries), "getifaddrs");
-  bool is_active = false;
-  for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_name != device_name || (entry->ifa_flags & IFF_UP) == 0 ||
-        entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != GetAddressFamily(address)) {
+// Linux accepts packets for a new IPv6 address only once a work queue has added this route.
+void WaitForLocalRoute(IpAddress address) {
+  constexpr Duration kTimeout = std::chrono::seconds(10);
+  WaitUntil(kTimeout, [&] {
+    return std::ranges::any_of(ListAllRoutes(), [&](const InstalledRoute& route) {
+      return route.network == IpPrefix{address, address.bit_count()};
+    });
+  });
+}
+
+// These four append commands for `ip -batch`. The first also sets the device up.
+void AddAddressCommands(const AddressPlan& running_addresses, HostLocation host,
+                        const TapRecord& record, std::string& commands) {
+  const size_t previous_size = commands.size();
+  for (const IpAddress address : ListHostAddresses(running_addresses, host)) {
+    if (HasActiveAddress(record.device_name, address)) continue;
+    if (address.is_ipv4()) {
+      commands += fmt::format("link set dev lo up\naddress replace {}/{} dev {}\n",
+                              FormatIpAddress(address), running_addresses.rack_prefix_length,
+                              record.device_name);
       continue;
     }
-    is_active |=
-        address ==
-        (address.is_ipv4()
-             ? ntohl(reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr.s_addr)
-             : LoadIpv6Address(
-                   reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr)->sin6_addr.s6_addr));
+    // The address and the routes are static, and no other station is on the link. The address
+    // outlasts the device's down state, as do the packets for it.
+    for (const auto& [name, value] :
+         {std::pair("accept_ra", "0"), std::pair("accept_dad", "0"),
+          std::pair("keep_addr_on_down", "1"), std::pair("disable_ipv6", "0")}) {
+      WriteTextFile(fmt::format("/proc/sys/net/ipv6/conf/{}/{}", record.device_name, name), value);
+    }
+    commands += fmt::format("address replace {}/{} dev {} nodad\n", FormatIpAddress(address),
+                            AddressPlan::kPortPrefixLength, record.device_name);
   }
-  freeifaddrs(entries);
-  return is_active;
+  if (commands.size() == previous_size) return;
+  commands += fmt::format("link set dev {} up\n", record.device_name);
 }
 
-bool IsHostAddressActive(const Topology& topology, HostIndex host, const TapRecord& record) {
-  return HasActiveAddress(record.device_name,
-                          topology.addresses.GetHostAddress(GetHostLocation(topology, host)));
+void AddPortTableCommands(const AddressPlan& running_addresses, HostLocation host,
+                          const TapRecord& record, std::string& commands) {
+  commands += fmt::format("link set dev {} group {}\n", record.device_name, kPortDeviceGroup);
+  for (const IpAddress address : ListHostAddresses(running_addresses, host)) {
+    commands += fmt::format("route replace default via {} dev {} onlink table {} features ecn\n",
+                            FormatGateway(running_addresses, host, address), record.device_name,
+                            GetPortTable(record.device_index));
+  }
 }
 
-void ActivateHostAddress(const Topology& topology, HostIndex host, const TapRecord& record) {
-  const AddressPlan& addresses = topology.addresses;
+// Without ECN, only a lost packet can tell CUBIC that its packets wait in the ToR. As a feature of
+// the port's routes, it leaves an attached namespace's other connections unchanged. The kernel adds
+// its own route for the rack with the address, and again whenever the device comes up.
+void AddRackRouteCommands(const Topology& topology, HostIndex host, const TapRecord& record,
+                          std::string& commands) {
   const HostLocation location = GetHostLocation(topology, host);
-  const Ipv4Address address = addresses.GetHostAddress(location);
-  const IpPrefix subnet = GetRackSubnet(addresses, location.rack, address);
-  if (!IsHostAddressActive(topology, host, record)) {
-    PermanentNeighbors(addresses, location, record.device_index).AddEntries();
-    RunIprouteCommand(
-        {"ip", "-batch", "-"},
-        fmt::format("link set dev lo up\nlink set dev {0} up\naddress replace {1}/{2} dev {0}\n",
-                    record.device_name, FormatIpv4Address(address), addresses.rack_prefix_length));
-  }
-  // The kernel adds its own route with the address, and again whenever the device comes up.
+  const Ipv4Address address = topology.addresses.GetHostAddress(location);
+  const IpPrefix subnet = GetRackSubnet(topology.addresses, location.rack, address);
   std::vector<InstalledRoute> routes = ListAllRoutes();
   std::erase_if(routes, [&](const InstalledRoute& route) {
     return route.table != RT_TABLE_MAIN || route.network != subnet || route.metric != 0 ||
            route.device_index != record.device_index;
   });
+  if (!IsHostAddressActive(topology, host, record)) routes = {InstalledRoute()};
   if (routes.empty() || routes.front().has_features) return;
-  // Without ECN, only a lost packet can tell CUBIC that its packets wait in the ToR. As a feature
-  // of the port's routes, it leaves an attached namespace's other connections unchanged. `route
-  // replace` could take the route of another port in the same rack.
+  // `route replace` could take the route of another port in the same rack.
   const std::string route = fmt::format("{} dev {}", FormatIpPrefix(subnet), record.device_name);
-  const std::string addition =
-      fmt::format("route append {} proto kernel scope link src {} features ecn\n", route,
-                  FormatIpv4Address(address));
-  RunIprouteCommand(
-      {"ip", "-batch", "-"},
-      fmt::format("{}route delete {}\n", routes.back().has_features ? "" : addition, route));
+  if (!routes.back().has_features) {
+    commands += fmt::format("route append {} proto kernel scope link src {} features ecn\n", route,
+                            FormatIpv4Address(address));
+  }
+  commands += fmt::format("route delete {}\n", route);
 }
 
-bool ReconcileSourceRouting(const Topology& topology, const AddressPlan& running_addresses,
-                            HostIndex host, const NamespacePorts& ports) {
-  const TapRecord& record = ports.at(host);
-  if (ports.size() == 1) {
-    SetSourceRules(record.device_index, {});
-    return true;
-  }
-  const HostLocation location = GetHostLocation(topology, host);
-  ActivateIpv6Address(running_addresses, location, record);
-  std::string commands =
-      fmt::format("link set dev {} group {} up\n", record.device_name, kPortDeviceGroup);
-  for (const IpAddress address : ListHostAddresses(running_addresses, location)) {
-    commands += fmt::format("route replace default via {} dev {} onlink table {} features ecn\n",
-                            FormatGateway(running_addresses, location, address), record.device_name,
-                            GetPortTable(record.device_index));
-  }
-  RunIprouteCommand({"ip", "-batch", "-"}, commands);
-  std::set<IpPrefix> sources = ListSources(topology.addresses, location);
-  const size_t lasting_count = sources.size();
-  sources.merge(ListSources(running_addresses, location));
-  SetSourceRules(record.device_index, sources);
-  return sources.size() == lasting_count;
-}
-
-bool ReconcileHostRoutes(const Topology& topology, const AddressPlan& running_addresses,
-                         HostIndex host, const NamespacePorts& ports) {
+// Returns false as ReconcileHostPort does.
+bool AddRouteCommands(const Topology& topology, const AddressPlan& running_addresses,
+                      HostIndex host, const NamespacePorts& ports, std::string& commands) {
   const TapRecord& record = ports.at(host);
   const HostLocation location = GetHostLocation(topology, host);
   const std::vector<InstalledRoute> routes = ListInstalledRoutes();
@@ -322,17 +323,73 @@ bool ReconcileHostRoutes(const Topology& topology, const AddressPlan& running_ad
        ListDeferredNetworks(topology.addresses, running_addresses, ports)) {
     deferred_count += missing_networks.erase(network);
   }
-  ActivateIpv6Address(running_addresses, location, record);
-  PermanentNeighbors(topology.addresses, location, record.device_index).AddEntries();
-  std::string commands;
   // Additions come first, so that no address is without a route while its prefix changes length.
   // Of several ports' routes for one network, Linux uses the first.
   for (const IpPrefix network : missing_networks) {
     commands += format_command("append", network, find_table(network));
   }
   commands += deletions;
-  if (!commands.empty()) RunIprouteCommand({"ip", "-batch", "-"}, commands);
   return deferred_count == 0;
+}
+
+}  // namespace
+
+bool HasActiveAddress(const std::string& device_name, IpAddress address) {
+  ifaddrs* entries = nullptr;
+  CheckSystemCall(getifaddrs(&entries), "getifaddrs");
+  bool is_active = false;
+  for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_name != device_name || (entry->ifa_flags & IFF_UP) == 0 ||
+        entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != GetAddressFamily(address)) {
+      continue;
+    }
+    is_active |=
+        address ==
+        (address.is_ipv4()
+             ? ntohl(reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr.s_addr)
+             : LoadIpv6Address(
+                   reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr)->sin6_addr.s6_addr));
+  }
+  freeifaddrs(entries);
+  return is_active;
+}
+
+bool IsHostAddressActive(const Topology& topology, HostIndex host, const TapRecord& record) {
+  return HasActiveAddress(record.device_name,
+                          topology.addresses.GetHostAddress(GetHostLocation(topology, host)));
+}
+
+void ReconcileSourceRouting(const Topology& topology, const AddressPlan& running_addresses,
+                            HostIndex host, const NamespacePorts& ports) {
+  if (ports.size() == 1) return;
+  std::string commands;
+  AddAddressCommands(running_addresses, GetHostLocation(topology, host), ports.at(host), commands);
+  AddPortTableCommands(running_addresses, GetHostLocation(topology, host), ports.at(host),
+                       commands);
+  RunIprouteCommand({"ip", "-batch", "-"}, commands);
+  ReconcileSourceRules(topology, running_addresses, host, ports);
+}
+
+// The ToR writes the packets that wait as soon as the device is up. So the addresses precede that,
+// and the routes follow it in the same process.
+bool ReconcileHostPort(const Topology& topology, const AddressPlan& running_addresses,
+                       HostIndex host, const NamespacePorts& ports) {
+  const TapRecord& record = ports.at(host);
+  const HostLocation location = GetHostLocation(topology, host);
+  const bool had_ipv6_address =
+      HasActiveAddress(record.device_name, running_addresses.GetIpv6HostAddress(location));
+  std::string commands;
+  AddAddressCommands(running_addresses, location, record, commands);
+  if (ports.size() > 1) AddPortTableCommands(running_addresses, location, record, commands);
+  AddRackRouteCommands(topology, host, record, commands);
+  bool is_complete = AddRouteCommands(topology, running_addresses, host, ports, commands);
+  is_complete &= ReconcileSourceRules(topology, running_addresses, host, ports);
+  if (!commands.empty()) RunIprouteCommand({"ip", "-batch", "-"}, commands);
+  PermanentNeighbors(topology.addresses, location, record.device_index).AddEntries();
+  if (running_addresses.has_ipv6() && !had_ipv6_address) {
+    WaitForLocalRoute(running_addresses.GetIpv6HostAddress(location));
+  }
+  return is_complete;
 }
 
 bool HasHostRoute(const std::string& device_name, IpPrefix network) {

@@ -52,9 +52,10 @@ uint64_t ReadPortSize(const Fabric& fabric, HostLocation location, const TapReco
   return UINT64_MAX;
 }
 
-Backlog ReadBacklog(const Fabric& fabric, HostLocation location, const TapRecord& record) {
+Backlog ReadBacklog(const Fabric& fabric, HostLocation location, const TapRecord& record,
+                    bool can_send) {
   const UnsentPackets unsent = CountUnsentPackets(record);
-  return {unsent.closing_tcp_size, unsent.qdisc_packet_count,
+  return {can_send ? unsent.closing_tcp_size : 0, unsent.qdisc_packet_count,
           ReadPortSize(fabric, location, record)};
 }
 
@@ -72,21 +73,22 @@ bool HasPacketsForDeadTor(const Fabric& fabric, HostLocation location, const Tap
           HasFramesForStoppedTor(fabric, location, record));
 }
 
-void WaitForSentPackets(const Fabric& fabric, HostLocation location, const TapRecord& record) {
+void WaitForSentPackets(const Fabric& fabric, HostLocation location, const TapRecord& record,
+                        bool can_send) {
   const Duration timeout = fabric.topology().settings.hold_timeout;
   const HostPortCounters& counters =
       fabric.GetSharedState(location.rack).counters().host_ports[location.port];
   const auto count_offered_frames = [counter = OpenFrameCounter(record.sent_counter_id)] {
     return ReadFrameCounter(counter).value_or(SentFrameCounts()).offered_count;
   };
-  Backlog backlog = ReadBacklog(fabric, location, record);
+  Backlog backlog = ReadBacklog(fabric, location, record, can_send);
   for (bool is_last_wait = false; backlog != Backlog();) {
     const bool has_stalled = std::exchange(is_last_wait, false);
     const Backlog previous_backlog = backlog;
     const uint64_t read_size = counters.GetReadSize();
     const uint64_t offered_count = count_offered_frames();
     const auto has_shrunk = [&] {
-      backlog = ReadBacklog(fabric, location, record);
+      backlog = ReadBacklog(fabric, location, record, can_send);
       return backlog < previous_backlog;
     };
     if (WaitUntil(timeout, has_shrunk)) continue;

@@ -15,6 +15,8 @@ bool HasPacketsForDeadTor(const Fabric& fabric, HostLocation location, const Tap
 // Waits until the ToR has accepted what the host has sent, for as long as the backlog shrinks. If
 // that has not happened for hold_timeout, it throws OperationError, unless the host keeps adding to
 // a backlog that the ToR reads, or only a closed TCP socket has data that its peer does not take.
-void WaitForSentPackets(const Fabric& fabric, HostLocation location, const TapRecord& record);
+// Behind a SendBarrier, no such socket `can_send`.
+void WaitForSentPackets(const Fabric& fabric, HostLocation location, const TapRecord& record,
+                        bool can_send = true);
 
 }  // namespace suvi
