@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from graph_fabric import wait_for_line, write_graph
+from graph_fabric import THREE_RACKS, apply_graph, start_graph, wait_for_line, write_graph
 from harness import TIMEOUT_S, Fabric, assert_delivery, format_settings, wait_until
 from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, run_in_host, run_ip
 from namespace_sockets import open_udp_socket, receive_numbers, send_numbers
@@ -112,6 +112,20 @@ def test_namespace_gets_no_route_to_a_prefix_whose_packets_are_on_their_way(
         command.communicate(timeout=TIMEOUT_S)
     assert command.returncode != 0
     assert "192.0.2.0/24" not in run_ip(get_namespace(fabric, 0), "route")
+
+
+def test_packets_for_a_device_that_is_down_follow_their_prefix(make_fabric) -> None:
+    fabric = start_graph(make_fabric(), hosts=[{"host": 0, "prefixes": ["192.0.2.0/24"]}],
+                         **THREE_RACKS)
+    add_namespaces(fabric, 0)
+    sender, owner = fabric.connect_host(1), fabric.connect_host(2)
+    run_ip(get_namespace(fabric, 0), "link set eth0 down")
+    payloads = [b"packet %d" % index for index in range(20)]
+    for payload in payloads:
+        sender.send_udp("192.0.2.1", payload)
+    wait_until(lambda: fabric.query("stats")["hosts"][0]["blocked_writes"] > 0)
+    apply_graph(fabric, hosts=[{"host": 2, "prefixes": ["192.0.2.0/24"]}], **THREE_RACKS)
+    assert [owner.receive_udp() for _ in payloads] == payloads
 
 
 def test_server_sends_from_a_prefix_while_that_changes_the_port(make_fabric) -> None:

@@ -434,6 +434,7 @@ TimePoint HostPort::Transmit() {
     DiscardAbandonedFrames();
   }
   if (!is_connected_ || (staged_.empty() && !HasPackets())) return kNever;
+  if (egress_.TakeNewSeal(index_)) DiscardAbandonedFrames();
   const TimePoint send_time = ResolveNeighbor();
   was_host_unavailable_ = send_time > context_.now && HasPackets();
   const PortStatus status = host_links_.GetHostPortStatus(index_);

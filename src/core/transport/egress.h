@@ -60,6 +60,9 @@ class Egress {
     RecordHostProgress(port);
     ports_[port].write_count = context_.counters.host_ports[port].tx_frames.Get();
   }
+  // Whether a channel of `port` has been sealed since the last call. The packets that PopPacket
+  // has returned then need DiscardIfAbandoned before the next write.
+  bool TakeNewSeal(HostPortIndex port) { return std::exchange(ports_[port].has_new_seal, false); }
   void SetHostBlocked(HostPortIndex port, bool is_blocked) { ports_[port].is_blocked = is_blocked; }
   [[nodiscard]] bool HasPackets(HostPortIndex port) const {
     const Port& state = ports_[port];
@@ -154,6 +157,7 @@ class Egress {
 
     bool is_connected = false;
     bool is_blocked = false;
+    bool has_new_seal = false;
     // Those whose queue has packets.
     ClassSet waiting_classes = 0;
     uint32_t progress_count = 0;

@@ -40,7 +40,8 @@ void Egress::RestoreWindow(EgressChannelKey key) {
 // ToR can send them elsewhere. Only a successor recalls packets, and its own sequences begin a
 // whole window above theirs, so the first of those ends the seal.
 void Egress::SealChannel(ActiveChannel& active, const DataHeader& recall) {
-  if (active.channel->is_sealed || ports_[active.key.port].is_connected ||
+  Port& port = ports_[active.key.port];
+  if (active.channel->is_sealed || (port.is_connected && !port.is_blocked) ||
       recall.sequence < active.window.cumulative()) {
     return;
   }
@@ -50,6 +51,7 @@ void Egress::SealChannel(ActiveChannel& active, const DataHeader& recall) {
   if (report.run_count == Ack::kMaxRunCount) return;
   log_.Seal(active.key, active.window.cumulative());
   active.channel->is_sealed = 1;
+  port.has_new_seal = true;
 }
 
 void Egress::UnsealChannel(ActiveChannel& active, uint64_t base) {

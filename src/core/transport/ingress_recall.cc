@@ -1,8 +1,9 @@
-// How packets that were sent to a disconnected host follow their prefix to another one.
+// How packets that were sent to an absent host follow their prefix to another one.
 //
 // A successor whose configuration routes a sent packet elsewhere *recalls* its channel. If the
-// former host is disconnected, its ToR seals the channel (Egress::SealChannel), and its report is
-// then final. The packets that it leaves unresolved return to the front of their owners' queues.
+// former host is disconnected or blocked, its ToR seals the channel (Egress::SealChannel), and its
+// report is then final. The packets that it leaves unresolved return to the front of their owners'
+// queues.
 //
 // Order: a new owner gets no packet while a recall is open. One that ends without a seal *pins* its
 // packets to the former host, since later ones of their flows then go to the new owner. A returned
@@ -164,7 +165,7 @@ void Ingress::HandleRecallReport(IngressChannel& channel, const Ack& ack) {
   for (const auto& [destination, first_packets] : returned_packets) {
     PrependPackets(destination, first_packets);
   }
-  if (channel.sent_count() == 0 || (ack.kind == AckKind::kReport && ack.is_host_connected)) {
+  if (channel.sent_count() == 0 || (ack.kind == AckKind::kReport && ack.is_host_ready())) {
     EndRecall(channel.key());
   }
 }

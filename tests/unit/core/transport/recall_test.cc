@@ -66,6 +66,7 @@ class RecallScenario {
       case 6:
         return AcceptPacket(random_() % kPrefixCount);
       case 7:
+        egress_->half.SetHostBlocked(random_() % kHostCount, random_() % 2 == 0);
         return WritePackets(random_() % kHostCount, 1 + random_() % 3);
       default:
         break;
