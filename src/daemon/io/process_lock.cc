@@ -40,7 +40,9 @@ OwnerRecord ReadOwnerRecord(const std::filesystem::path& path) {
 
 ProcessStat ReadProcessStat(pid_t pid) {
   std::string line;
-  std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/stat"), line);
+  // For /proc/PID/stat, the kernel would add up the times of all threads; a holder has thousands.
+  const std::string id = std::to_string(pid);
+  std::getline(std::ifstream("/proc/" + id + "/task/" + id + "/stat"), line);
   // The state follows the command name, which is in parentheses.
   const size_t name_end = line.rfind(") ");
   if (name_end == std::string::npos) return {};

@@ -337,7 +337,9 @@ void ProcessReplacement::RequireNoDeath() {
 void ProcessReplacement::KillIfHung() {
   // A start waits for the exit of the previous process, and for the holders.
   std::vector<pid_t> awaited_pids = {previous_pid_};
-  for (size_t index = 0; index < kHolderCount; ++index) {
+  // Those have a thread for each ToR, so they are examined only once the process is late.
+  for (size_t index = 0; index < kHolderCount && time_without_batch_ >= hang_timeout_ / 2;
+       ++index) {
     awaited_pids.push_back(SwitchProcess(fabric_.directory(), GetHolderName(index)).GetPid());
   }
   time_without_batch_ += hang_clock_.Advance(process_.GetPid(), awaited_pids);
