@@ -65,9 +65,11 @@ bool HasRunningPort(const Fabric& fabric, const SwitchConfig& config, HostPortIn
   return port < config.host_ports.size() && fabric.GetProcess(config.id).IsAlive();
 }
 
-void ReloadRunningPort(const Fabric& fabric, const SwitchConfig& config, HostPortIndex port) {
-  if (!HasRunningPort(fabric, config, port)) return;
-  fabric.SendRequest(config.id, {{"command", "reload_tap"}, {"host_port", port}});
+void ReloadRunningPort(const Transaction& transaction, const SwitchConfig& config,
+                       HostPortIndex port) {
+  if (!HasRunningPort(transaction.fabric(), config, port)) return;
+  transaction.fabric().SendRequest(config.id, {{"command", "reload_tap"}, {"host_port", port}},
+                                   transaction.timeout());
 }
 
 // Counts the unread frames of `ports` in the files and sockets of the dead switch `name`.
@@ -157,12 +159,13 @@ void WaitForUnusedPorts(Transaction& transaction, const SwitchConfig& config,
                                    FormatDuration(transaction.timeout()), obstacle));
 }
 
-void AddListedTap(const Fabric& fabric, const SwitchConfig& config, const TapPort& tap) {
+void AddListedTap(const Transaction& transaction, const SwitchConfig& config, const TapPort& tap) {
+  const Fabric& fabric = transaction.fabric();
   if (ReadTapRecord(fabric.directory(), tap.host)) return;
   const NamespaceScope scope(Launcher(fabric.directory()).FindNetworkNamespace());
   RecordTapPort(fabric.directory(), tap.host, tap.device);
   try {
-    ReloadRunningPort(fabric, config, GetHostLocation(fabric.topology(), tap.host).port);
+    ReloadRunningPort(transaction, config, GetHostLocation(fabric.topology(), tap.host).port);
   } catch (const OperationError&) {
     RemoveTapRecord(fabric.directory(), tap.host);
     throw;
@@ -178,7 +181,7 @@ void RemoveListedTap(Transaction& transaction, const SwitchConfig& config, HostI
   RemoveTapRecord(fabric.directory(), host);
   try {
     const FileDescriptor counter = OpenFrameCounter(record->sent_counter_id);
-    ReloadRunningPort(fabric, config, port);
+    ReloadRunningPort(transaction, config, port);
     if (!HasRunningPort(fabric, config, port) && port < config.host_ports.size()) {
       FinishDeviceRemoval(fabric, {config.id, port}, *record, counter);
     }

@@ -27,7 +27,7 @@ void WaitForUnusedPorts(Transaction& transaction, const SwitchConfig& config,
 void ResetUnusedPorts(const Fabric& fabric, SwitchId id, size_t first_port);
 
 // Gives `tap.host` its TAP device unless it has one. `config` is the present one of its ToR.
-void AddListedTap(const Fabric& fabric, const SwitchConfig& config, const TapPort& tap);
+void AddListedTap(const Transaction& transaction, const SwitchConfig& config, const TapPort& tap);
 // Undoes AddListedTap, after the port's frames have been read.
 void RemoveListedTap(Transaction& transaction, const SwitchConfig& config, HostIndex host);
 

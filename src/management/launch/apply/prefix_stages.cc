@@ -147,6 +147,24 @@ bool RemovesPrefixOwner(const AddressPlan& running, const AddressPlan& target) {
          });
 }
 
+void RequireRunningOwnerTors(const Fabric& fabric, const AddressPlan& target) {
+  const AddressPlan& running = fabric.topology().addresses;
+  const auto holds_packets = [&](SwitchId id) {
+    return id < running.rack_count() && fabric.ReadCounters(id).GetInCustody() > 0;
+  };
+  for (const HostPrefix& prefix : running.prefixes) {
+    const RackId rack = prefix.host.rack;
+    if (HasHost(target, prefix.host) || !fabric.IsLocal(rack) || fabric.IsAlive(rack) ||
+        std::ranges::none_of(fabric.local_switches(), holds_packets)) {
+      continue;
+    }
+    throw OperationError(fmt::format(
+        "refusing to remove the host of prefix {0}: {1} is dead, and so cannot return the packets "
+        "for it; run `suvi restart {1}` first, or move the prefix with an earlier file",
+        FormatIpPrefix(prefix.prefix()), fabric.topology().switches[rack].name));
+  }
+}
+
 void WaitForPacketsOfRemovedOwners(Transaction& transaction, const AddressPlan& target) {
   WaitForFormerOwners(transaction, /*waits_for_dead_tors=*/true,
                       [&](HostLocation host) { return !HasHost(target, host); });

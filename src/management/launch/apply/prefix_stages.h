@@ -34,6 +34,9 @@ void RequireStagedPrefixMoves(const Topology& running, const Topology& target);
 
 // Whether `target` lacks a host that has a prefix in `running`, and has any prefix.
 bool RemovesPrefixOwner(const AddressPlan& running, const AddressPlan& target);
+// Throws OperationError if the local ToR of such a host is dead while another one holds packets.
+// Their recall would time out, and pin them to that host.
+void RequireRunningOwnerTors(const Fabric& fabric, const AddressPlan& target);
 // Both wait until no running local ToR has packets for certain hosts whose addresses have moved on,
 // and throw OperationError at the timeout. The first is for the hosts that `target` lacks, and also
 // waits for the dead ToRs that hold packets. The second is for the local hosts with a TAP device.

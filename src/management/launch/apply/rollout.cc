@@ -258,6 +258,7 @@ void Rollout::Run(const ProgressHandler& on_progress,
   const bool removes_owner =
       RemovesPrefixOwner(finished_.topology().addresses, target_.addresses) ||
       RemovesPrefixOwner(fabric().topology().addresses, target_.addresses);
+  if (removes_owner) RequireRunningOwnerTors(fabric(), target_.addresses);
   MovePrefixes(stages, on_progress);
   if (removes_owner) WaitForPacketsOfRemovedOwners(transaction_, target_.addresses);
   const bool has_pending_moves =
@@ -368,7 +369,8 @@ void Rollout::ResetAddedPorts() {
 void Rollout::StartNewSwitches(const ProgressHandler& on_progress) {
   const DirectoryLock lock = transaction_.LockDirectory();
   for (const TapPort& tap : target_.taps) {
-    if (const auto config = ReadTorConfig(fabric(), tap.host)) AddListedTap(fabric(), *config, tap);
+    if (const auto config = ReadTorConfig(fabric(), tap.host))
+      AddListedTap(transaction_, *config, tap);
   }
   const std::map<SwitchId, uint64_t> start_counts = SpawnNewSwitches(transaction_);
   lock.Release();
