@@ -28,3 +28,10 @@ The pause needs no timer and no cleanup: after a killed command or a dry run, th
 ## Limits
 
 A sender that crashes between its answer and the fence, before its machine has the file, can send again. A host that connects to the old ToR in the last few periods before the fence is cut off.
+
+## Sequences of combined changes
+
+`tests/system/random_changes.py` applies three files in each sequence, on one to four machines, beside absent hosts, dead ToRs, partitions and signals. The first 684 sequences lost, repeated and reordered no packet, and two ended in an unexpected refusal:
+
+- Seed 1045: [a recall from a dead ToR pinned its packets](bugs/prefix-moves-with-handovers.md). That was fixed.
+- Seed 1312: the machine with all aggregation switches was cut off, and the machine with most racks replaced it. The third machine then reached nobody, so it needed `--force`. That is the rule for a minority, and the test now follows it.
