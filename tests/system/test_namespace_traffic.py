@@ -58,12 +58,16 @@ def test_each_call_during_an_attachment_fails_or_delivers(make_fabric: MakeFabri
             fabric.run("netns", "delete", 0)
 
 
-@pytest.mark.parametrize("host", ["0", "server-0"])
-def test_each_call_during_a_deletion_fails_or_delivers(start_fabric, host: str) -> None:
+@pytest.mark.parametrize("host, rp_filter", [("0", 0), ("server-0", 0), pytest.param(
+    "0", 2, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                    reason="without its routes, the host would receive nothing"))])
+def test_each_call_during_a_deletion_fails_or_delivers(start_fabric, host: str,
+                                                       rp_filter: int) -> None:
     # The sender is faster than its link.
-    fabric = start_fabric(rails=2, host_link_rate="500kbit", settings={"hold_timeout": "2s"})
+    fabric = start_fabric(rails=2, host_link_rate="50kbit", settings={"hold_timeout": "2s"})
     [address] = add_namespaces(fabric, 5)
     source, *_ = add_namespaces(fabric, host)
+    run_in_host(fabric, 0, "sysctl", f"net.ipv4.conf.all.rp_filter={rp_filter}")
     with (open_udp_socket(get_namespace(fabric, 0), source) as sender,
           open_udp_socket(get_namespace(fabric, 5)) as receiver):
         sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 100_000)
@@ -78,6 +82,7 @@ def test_refused_deletion_restores_the_routes(make_fabric: MakeFabric) -> None:
     fabric = start_graph(make_fabric(), network6="fd00:5::/48", settings={"hold_timeout": "1s"})
     _, address = add_namespaces(fabric, 0, 1)
     namespace = get_namespace(fabric, 0)
+    run_in_host(fabric, 0, "sysctl", "net.ipv4.conf.all.rp_filter=0")
     run_ip(namespace, "route add 10.7.0.0/16 via 198.18.0.1 mtu 1400")
     routes = sorted(run_ip(namespace, "route show table all", "rule").splitlines())
     # The command stops before it changes the namespace, and then finds a paused ToR with packets.
