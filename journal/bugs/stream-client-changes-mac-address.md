@@ -4,6 +4,7 @@
 - **Symptom:** Frames keep the old destination address, although the client would answer ARP. A client that filters by address loses them, and they count as `delivered`.
 - **Cause:** A ToR trusted an address for 10 s after the host's last frame. Unlike a TAP device, a stream socket reports no change, and neither does a device whose bridge has another guest.
 - **Change:** The ToR asks again after 1 s, its interval for all other requests. That removes a constant, and nine tenths of the loss. Any frame from the host's IP address still ends the loss at once.
+- **Later:** A host that answers is asked again after 100 ms; see [the interval](../neighbor-resolution.md#announcements-and-sources).
 - **Why no design removes the rest:** Let the ToR write a frame F to the old address. In one run the host changes its address just before it takes F, and discards it. In another it does so just after, and has it.
   The host sends nothing in between, so the ToR's inputs are the same in both runs, for ever, whatever it asks before or after F. If it writes F again, the second run has a duplicate. If it does not, the first has a loss.
   For the same reason no counter can be exact. The only way out is a destination that both addresses accept, and Linux discards TCP that is not sent to its own unicast address (`tcp_v4_rcv`).

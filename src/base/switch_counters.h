@@ -219,14 +219,9 @@ struct HostPortCounters {
   Counter delivered;
 };
 
-// One class of a host port. Bytes are those of IP packets. A crash can miscount one write.
+// One class of a host port. Bytes are those of IP packets.
 struct HostClassCounters {
   struct Direction {
-    void Record(size_t byte_count, size_t packet_count = 1) {
-      packets.Add(packet_count);
-      bytes.Add(byte_count);
-    }
-
     Counter packets;
     Counter bytes;
   };
@@ -246,7 +241,7 @@ struct CommitLog {
   struct Entry {
     uint64_t digest;
     uint64_t update_count;
-    std::array<CounterUpdate, 7> updates;
+    std::array<CounterUpdate, 15> updates;
   };
 
   [[nodiscard]] const Entry& GetLastEntry() const { return entries[count.Get() % 2]; }
@@ -262,7 +257,8 @@ struct CommitLog {
 struct HostWriteSummary {
   struct Frame {
     uint16_t size;
-    uint16_t packet_count;
+    uint8_t packet_count;
+    uint8_t traffic_class;
   };
 
   // The commit that began the write, and the port's tx_frames plus in_doubt at that time.

@@ -155,7 +155,6 @@ def create_full_cgroup(fabric: Fabric, limit: int) -> Path:
 
 
 @REQUIRES_ROOT
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the ToR reads none of its hosts")
 def test_backlog_at_the_memory_limit_stops_no_other_host(make_fabric) -> None:
     fabric = make_fabric()
     fabric.generate(**SHAPE)

@@ -64,6 +64,7 @@ Custody::Custody(const SwitchConfig& config, SwitchCounters& counters, CustodyMe
                  Incarnation new_incarnation, TimePoint now)
     : memory_(memory),
       header_(*reinterpret_cast<CustodyHeader*>(memory.bytes().data())),
+      counters_(counters),
       full_size_class_(GetSizeClass(config.settings.host_mtu)),
       transaction_(memory, counters),
       slots_(memory, transaction_) {
@@ -95,7 +96,11 @@ Custody::Custody(const SwitchConfig& config, SwitchCounters& counters, CustodyMe
   transaction_.Write(&header_.identity, identity);
   transaction_.Commit();
   // Without it, the ToR still delivers, and accepts packets once there is space.
-  slots_.Reserve(full_size_class_, slots_.GetNextSlot(full_size_class_).index + 1);
+  ReservePacketSlots();
+}
+
+void Custody::ReservePacketSlots() {
+  slots_.Reserve(full_size_class_, slots_.GetUsedCount(full_size_class_) + GetSpareSlotCount() + 1);
 }
 
 void Custody::Recover(const SwitchConfig& config) {
@@ -167,8 +172,7 @@ Slot Custody::AllocatePacketSlot(size_t ip_size) {
     size_class = size_class > full_size_class_ ? kRunSizeClass : full_size_class_;
   }
   const Slot slot = slots_.Allocate(size_class);
-  if (!slots_.HasFreeSlot(size_class) && size_class == full_size_class_)
-    slots_.AddChunk(size_class);
+  if (size_class == full_size_class_ && LacksSpareSlots()) slots_.AddChunk(size_class);
   return slot;
 }
 
@@ -192,7 +196,7 @@ void Custody::ReleaseUnusedMemory() {
   if (slots_.HasFreeSlot(kRunSizeClass)) {
     slots_.Reserve(kRunSizeClass, slots_.GetNextSlot(kRunSizeClass).index + 1);
   }
-  slots_.Reserve(full_size_class_, slots_.GetNextSlot(full_size_class_).index + 1);
+  ReservePacketSlots();
   slots_.ReleaseUnusedMemory();
 }
 

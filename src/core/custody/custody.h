@@ -35,6 +35,13 @@ class Custody {
 
   // Whether AllocatePacketSlot has a slot for any packet of up to host_mtu bytes.
   [[nodiscard]] bool HasPacketSlot() const { return slots_.HasFreeSlot(full_size_class_); }
+  // The same for a packet of `port`. The memory grows ahead of its use. Once it cannot, the spare
+  // slots go to the ports with few packets, by a dynamic threshold (Choudhury and Hahne, 1998).
+  [[nodiscard]] bool HasPacketSlotFor(HostPortIndex port) const {
+    return !LacksSpareSlots() ||
+           (HasPacketSlot() && counters_.host_ports[port].GetInCustody() <
+                                   kThresholdFactor * slots_.GetFreeCount(full_size_class_));
+  }
   // Whether it has one for any run. It may commit, so no transaction may be open.
   bool ReserveRunSlot();
   // Is a part of the open transaction.
@@ -53,13 +60,27 @@ class Custody {
   }
 
  private:
+  static constexpr size_t kThresholdFactor = 4;
+  static constexpr size_t kSpareSlotDivisor = 16;
+
+  // The free slots for full packets at which the memory grows.
+  [[nodiscard]] size_t GetSpareSlotCount() const {
+    return std::max(min_spare_slot_count_,
+                    slots_.GetUsedCount(full_size_class_) / kSpareSlotDivisor);
+  }
+  [[nodiscard]] bool LacksSpareSlots() const {
+    return !HasPacketSlot() || slots_.GetFreeCount(full_size_class_) <= GetSpareSlotCount();
+  }
+  void ReservePacketSlots();
   void Recover(const SwitchConfig& config);
   void VerifyChecksums() const;
   void StartEmpty();
 
   CustodyMemory& memory_;
   CustodyHeader& header_;
+  const SwitchCounters& counters_;
   size_t full_size_class_;
+  size_t min_spare_slot_count_ = kSlotsPerChunk[full_size_class_] / 4;
   Transaction transaction_;
   SlotPool slots_;
   bool is_recovered_ = false;

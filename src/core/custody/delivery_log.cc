@@ -175,7 +175,8 @@ void DeliveryLog::StoreWriteSummary(HostPortIndex port, std::span<const FrameEnt
   summary.port = port;
   summary.frame_count = frames.size();
   std::ranges::transform(frames, summary.frames.begin(), [](const FrameEntry& frame) {
-    return HostWriteSummary::Frame{frame.size, frame.packet_count};
+    return HostWriteSummary::Frame{frame.size, static_cast<uint8_t>(frame.packet_count),
+                                   static_cast<uint8_t>(frame.traffic_class)};
   });
 }
 
@@ -214,11 +215,28 @@ void DeliveryLog::FinishWrite(HostPortIndex port, std::span<const FrameEntry> fr
   const std::span<const FrameEntry> written = frames.first(frames.size() - in_doubt_count);
   size_t frame_count = 0;
   size_t stream_size = 0;
+  PerClass<size_t> packet_counts{};
+  PerClass<size_t> stream_sizes{};
   for (const FrameEntry& frame : written) {
-    frame_count += std::max<size_t>(frame.packet_count, 1);
     stream_size += frame.size;
+    if (frame.packet_count == 0) {
+      ++frame_count;
+      continue;
+    }
+    packet_counts[frame.traffic_class] += frame.packet_count;
+    stream_sizes[frame.traffic_class] += frame.size;
   }
-  const size_t packet_count = count_packets(written);
+  size_t packet_count = 0;
+  for (size_t index = 0; index < kTrafficClassCount; ++index) {
+    const size_t count = packet_counts[index];
+    if (count == 0) continue;
+    packet_count += count;
+    HostClassCounters::Direction& received = counters_.host_classes[port][index].received;
+    transaction_.Count(received.packets, count);
+    transaction_.Count(received.bytes,
+                       stream_sizes[index] - count * (kLengthPrefixSize + kEthernetHeaderSize));
+  }
+  frame_count += packet_count;
   transaction_.Count(counters_.delivered, packet_count);
   transaction_.Count(counters_.host_ports[port].delivered, packet_count);
   if (in_doubt_count > 0) {
@@ -243,8 +261,10 @@ void DeliveryLog::FinishInterruptedWrite(const WriteProgress& progress) {
              summary.counted_frame_count == GetCountedFrameCount(summary.port)) {
     // The sequences are lost with the memory, and only the counters remain to be updated.
     std::vector<FrameEntry> frames;
-    for (const auto [size, packet_count] : std::span(summary.frames).first(summary.frame_count)) {
-      frames.push_back({.packet_count = packet_count, .size = size});
+    for (const auto [size, packet_count, traffic_class] :
+         std::span(summary.frames).first(summary.frame_count)) {
+      frames.push_back(
+          {.packet_count = packet_count, .traffic_class = traffic_class, .size = size});
     }
     ApplyProgress(summary.port, frames, progress);
   }
@@ -257,9 +277,10 @@ void DeliveryLog::ApplyProgress(HostPortIndex port, std::span<const FrameEntry> 
   for (size_t index = 0, end = 0; index < listed_frames.size(); ++index) {
     const FrameEntry& frame = listed_frames[index];
     end += frame.size;
+    const bool is_cut_run = frame.packet_count > 1 && end - frame.size < progress.written_size;
     if (end <= progress.written_size || progress.finished_frames[index]) {
       frames.push_back(frame);
-    } else if (progress.started_frames[index]) {
+    } else if (progress.started_frames[index] || is_cut_run) {
       frames_in_doubt.push_back(frame);
     }
   }

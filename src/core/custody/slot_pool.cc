@@ -33,6 +33,8 @@ void SlotPool::Restore(const CustodyContents& contents) {
       if (slot.size_class == size_class) is_slot_used[slot.index] = true;
     }
     slots.indexes = RestoreAllocator(is_slot_used);
+    slots.slot_count = slots.capacity;
+    slots.used_count = std::count(is_slot_used.begin(), is_slot_used.end(), true);
   }
   chunks_ = RestoreAllocator(is_chunk_used);
 }
@@ -62,6 +64,7 @@ bool SlotPool::AddChunk(size_t size_class) {
   const size_t position = slots.capacity / kSlotsPerChunk[size_class];
   indexes.resize(std::max(indexes.size(), position + 1));
   indexes[position] = chunks_.Allocate();
+  slots.slot_count += kSlotsPerChunk[size_class];
   // The chunk counts as used, or a reserve that comes and goes would cost system calls each time.
   slots.used_end = slots.capacity + kSlotsPerChunk[size_class];
   for (size_t next = position; next < indexes.size() && indexes[next] != 0; ++next) {
@@ -89,6 +92,7 @@ void SlotPool::RemoveChunk(size_t size_class, size_t position) {
   transaction_.Commit();
   memory_.Release(index * kChunkSize, kChunkSize);
   chunks_.Free(index);
+  slots.slot_count -= kSlotsPerChunk[size_class];
   while (!slots.chunk_indexes.empty() && slots.chunk_indexes.back() == 0) {
     slots.chunk_indexes.pop_back();
   }

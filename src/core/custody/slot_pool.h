@@ -30,6 +30,13 @@ class SlotPool {
   [[nodiscard]] bool HasFreeSlot(size_t size_class) const {
     return classes_[size_class].indexes.lowest_free_index() < classes_[size_class].capacity;
   }
+  [[nodiscard]] size_t GetUsedCount(size_t size_class) const {
+    return classes_[size_class].used_count;
+  }
+  // Includes those above a released chunk, which HasFreeSlot does not count.
+  [[nodiscard]] size_t GetFreeCount(size_t size_class) const {
+    return classes_[size_class].slot_count - classes_[size_class].used_count;
+  }
   // HasFreeSlot must be true.
   [[nodiscard]] Slot GetNextSlot(uint32_t size_class) const {
     return {size_class, static_cast<uint32_t>(classes_[size_class].indexes.lowest_free_index())};
@@ -39,10 +46,14 @@ class SlotPool {
     SizeClass& slots = classes_[size_class];
     const size_t index = slots.indexes.Allocate();
     slots.used_end = std::max(slots.used_end, index + 1);
+    ++slots.used_count;
     return {size_class, static_cast<uint32_t>(index)};
   }
   // The erasure of the slot's record must be committed.
-  void Free(Slot slot) { classes_[slot.size_class].indexes.Free(slot.index); }
+  void Free(Slot slot) {
+    classes_[slot.size_class].indexes.Free(slot.index);
+    --classes_[slot.size_class].used_count;
+  }
 
   [[nodiscard]] uint8_t* GetRecord(Slot slot) const {
     return GetChunk(slot) + GetRecordOffset(slot.index % kSlotsPerChunk[slot.size_class]);
@@ -66,6 +77,9 @@ class SlotPool {
     std::vector<size_t> empty_positions;
     // The slots below the first position without a chunk.
     size_t capacity = 0;
+    // Of all chunks.
+    size_t slot_count = 0;
+    size_t used_count = 0;
     size_t reserved_count = 0;
     // No slot with this index or a higher one was allocated in the current usage interval.
     size_t used_end = 0;

@@ -27,6 +27,8 @@ constexpr uint32_t kOverrideFlag = 1U << 29;
 constexpr uint16_t kRouterLifetime = 9000;
 constexpr uint32_t kPreferredLifetime = 4 * 3600;
 constexpr uint32_t kValidLifetime = 24 * 3600;
+// The identifier and sequence number of a station search: "suvi".
+constexpr uint32_t kStationSearchToken = 0x7375'7669;
 
 // Zero if the checksum field of `message` is correct.
 uint16_t ComputeIcmpChecksum(const uint8_t* header, Bytes message) {
@@ -184,6 +186,20 @@ size_t Ipv6Gateway::WriteNeighborSolicitation(IpAddress target, uint8_t* output)
   IpAddress group = kSolicitedNodePrefix.address;
   group.low |= target.low & 0xff'ffff;
   return FinishPacket(kLinkLocalGatewayAddress, group, writer.size(), output, kDiscoveryHopLimit);
+}
+
+size_t Ipv6Gateway::WriteStationSearch(uint8_t* output) const {
+  ByteWriter writer(output + kIpv6HeaderSize);
+  writer.Write<uint32_t>(uint32_t{ICMP6_ECHO_REQUEST} << 24);
+  writer.Write<uint32_t>(kStationSearchToken);
+  return FinishPacket(addresses_.GetIpv6GatewayAddress(host_), kAllNodesAddress, writer.size(),
+                      output);
+}
+
+bool Ipv6Gateway::IsStationSearchReply(IpPacket packet) {
+  return GetIcmpType(packet) == ICMP6_ECHO_REPLY && !packet.is_fragment() &&
+         LoadInteger<uint32_t>(&packet.payload()[4]) == kStationSearchToken &&
+         ComputeIcmpChecksum(packet.bytes().data(), packet.payload()) == 0;
 }
 
 // RFC 4861, sections 7.2.4 and 7.2.8.

@@ -66,6 +66,10 @@ class Ipv6Gateway {
   // For all nodes. The frame's destination decides who gets it (RFC 6085).
   size_t WriteRouterAdvertisement(uint8_t* output) const;
   size_t WriteNeighborSolicitation(IpAddress target, uint8_t* output) const;
+  // An echo request to all nodes (RFC 4443, section 4.2). Its source is the gateway's address in
+  // the port's prefix, so a host replies from an address of the same scope (RFC 6724).
+  size_t WriteStationSearch(uint8_t* output) const;
+  static bool IsStationSearchReply(IpPacket packet);
   static MacAddress GetSolicitedNodeMac(IpAddress target);
   static MacAddress GetGroupMac(IpAddress group);
   // A bridge that snoops passes only the reported groups to the port: all routers, and the

@@ -16,12 +16,20 @@ constexpr double kMaxStagedSize = 256 << 10;
 // one for each time that it could carry this many bytes, after a burst.
 constexpr double kLinkBytesPerError = 30'000;
 constexpr int kErrorBurstCount = 16;
+// The same for the requests that refresh the host's MAC address, which then take about 1%.
+constexpr double kLinkBytesPerRequest = 12'500;
 // For new sessions, their routes, and a request, none of which has a full packet's size.
 constexpr int kPeriodsToResume = 30;
 constexpr int kRoundTripsToResume = 4;
 constexpr size_t kMinRunsPerWindow = 2;
 
 bool IsMulticast(Bytes mac) { return (mac[0] & 1) != 0; }
+
+MacAddress LoadMacAddress(Bytes bytes) {
+  MacAddress address;
+  std::copy_n(bytes.begin(), address.size(), address.begin());
+  return address;
+}
 
 // A bridge floods such frames to the port when it does not know where their destination is.
 bool IsForOtherStation(Bytes frame, const MacAddress& own_mac) {
@@ -58,6 +66,8 @@ HostPort::HostPort(SwitchContext& context, HostPortIndex index, HostLinks& host_
 
 void HostPort::ResetNeighbor() {
   neighbor_ = Neighbor(context_.config.settings.hold_timeout);
+  is_station_confirmed_ = is_searching_station_ = false;
+  has_earlier_neighbor_ = true;
   context_.custody->CommitHost(index_, {});
 }
 
@@ -152,10 +162,10 @@ void HostPort::LearnMacAddress(Bytes frame) {
   const Bytes payload = frame.subspan(kEthernetHeaderSize);
   const auto packet = ether_type == kIpv4EtherType ? IpPacket::Parse(payload) : std::nullopt;
   if (packet && packet->source() == gateway_.host_address()) {
-    ConfirmNeighbor(frame.subspan(sizeof(MacAddress), sizeof(MacAddress)));
+    ObserveNeighbor(frame.subspan(sizeof(MacAddress), sizeof(MacAddress)));
   } else if (ether_type == kArpEtherType && Gateway::IsValidArp(payload) &&
              Gateway::GetArpSender(payload) == gateway_.host_address()) {
-    ConfirmNeighbor(Gateway::GetArpSenderMac(payload));
+    AnnounceNeighbor(Gateway::GetArpSenderMac(payload));
   } else if (ether_type == kIpv6EtherType && context_.config.addresses.has_ipv6()) {
     LearnFromIpv6Packet(payload, frame.subspan(sizeof(MacAddress), sizeof(MacAddress)));
   }
@@ -184,7 +194,10 @@ void HostPort::DispatchFrame(Bytes frame) {
 
 void HostPort::HandleArp(Bytes arp) {
   const Bytes sender_mac = Gateway::GetArpSenderMac(arp);
-  if (Gateway::GetArpSender(arp) == gateway_.host_address()) ConfirmNeighbor(sender_mac);
+  if (Gateway::GetArpSender(arp) == gateway_.host_address()) {
+    is_searching_station_ = false;
+    AnnounceNeighbor(sender_mac);
+  }
   SendGatewayFrame(sender_mac, kArpEtherType,
                    [&](uint8_t* output) { return gateway_.WriteArpReply(arp, output); });
 }
@@ -202,18 +215,40 @@ void HostPort::HandleDhcpPacket(IpPacket packet) {
     RequestNeighborIfDue();
     return Refuse(RefusalReason::kInvalidSource);
   }
-  if (reply_type == DhcpType::kAck) ConfirmNeighbor(request->client_mac);
+  if (reply_type == DhcpType::kAck) AnnounceNeighbor(request->client_mac);
   SendGatewayFrame(
       DhcpServer::IsReplyBroadcast(*request, reply_type) ? kBroadcastMac : request->client_mac,
       kIpv4EtherType,
       [&](uint8_t* output) { return server.WriteReply(*request, reply_type, output); });
 }
 
-void HostPort::ConfirmNeighbor(Bytes mac, bool defers_request) {
+void HostPort::AnnounceNeighbor(Bytes mac, bool defers_request) {
   if (IsMulticast(mac) || is_input_stale_) return;
-  MacAddress address;
-  std::copy_n(mac.begin(), address.size(), address.begin());
-  if (address != neighbor_.mac()) {
+  const Duration interval =
+      std::clamp(context_.config.host_ports[index_].rate.GetTransferTime(kLinkBytesPerRequest),
+                 Neighbor::kMinRefreshInterval, Neighbor::kRequestInterval);
+  neighbor_.RecordAnnouncement(LoadMacAddress(mac), context_.now, interval);
+  ConfirmNeighbor(LoadMacAddress(mac), defers_request);
+}
+
+// A stream has its frames in the order in which they were sent. On a TAP port, which coalesces, a
+// frame can have waited behind any number of later ones.
+void HostPort::ObserveNeighbor(Bytes mac, bool defers_request) {
+  if (IsMulticast(mac) || is_input_stale_) return;
+  const MacAddress address = LoadMacAddress(mac);
+  if (address != neighbor_.mac() || !neighbor_.is_resolved()) [[unlikely]] {
+    if (address != neighbor_.mac() && neighbor_.RenewFormerAddress(address, context_.now)) return;
+    if (is_coalescing_ && (neighbor_.mac() != kBroadcastMac || has_earlier_neighbor_)) {
+      return neighbor_.Propose(address);
+    }
+  }
+  ConfirmNeighbor(address, defers_request && !is_coalescing_);
+}
+
+inline void HostPort::ConfirmNeighbor(const MacAddress& address, bool defers_request) {
+  is_station_confirmed_ = true;
+  if (address != neighbor_.mac()) [[unlikely]] {
+    station_interface_id_ = AddressPlan::kHostInterfaceId;
     transaction_.Write(&context_.custody->header().hosts[index_], HostRecord{address, true});
     staged_.ForEach([&](Packet& packet) {
       if (packet.owner == 0) return;
@@ -264,7 +299,7 @@ void HostPort::HandleIpv4Packet(IpPacket packet, Bytes source_mac) {
     return HandleDhcpPacket(packet);
   }
   if (source == gateway_.host_address()) {
-    ConfirmNeighbor(source_mac);
+    ObserveNeighbor(source_mac);
   } else if (!AcceptSource(source)) {
     return Refuse(RefusalReason::kInvalidSource);
   }
@@ -303,7 +338,9 @@ void HostPort::ForwardPacket(IpPacket packet, Bytes source_mac) {
 
   const TrafficClass traffic_class = context_.classes.Classify(packet.dscp(), flow);
   last_class_ = traffic_class;
-  counters.host_classes[index_][traffic_class].sent.Record(size, packet_count);
+  HostClassCounters::Direction& sent = counters.host_classes[index_][traffic_class].sent;
+  transaction_.Count(sent.packets, packet_count);
+  transaction_.Count(sent.bytes, size);
   ingress_.AcceptPacket(index_, packet, HashFlow(flow), *destination, traffic_class, packet_count);
 }
 
@@ -410,9 +447,22 @@ void HostPort::RequestNeighborIfDue() {
 
 TimePoint HostPort::ResolveNeighbor() {
   if (!HasPackets()) return kNever;
-  if (!neighbor_.is_resolved() && context_.config.addresses.has_ipv6()) ChooseSolicitedAddress();
+  if (!is_station_confirmed_ && context_.config.addresses.has_ipv6()) ChooseSolicitedAddress();
   RequestNeighborIfDue();
+  if (!neighbor_.is_resolved() && neighbor_.GetSendTime() <= context_.now) {
+    HandleResolutionTimeout();
+  }
   return neighbor_.GetSendTime();
+}
+
+void HostPort::HandleResolutionTimeout() {
+  if (const std::optional<MacAddress> mac = neighbor_.proposed_mac()) {
+    neighbor_.RecordAnnouncement(*mac, context_.now, Neighbor::kRequestInterval);
+    ConfirmNeighbor(*mac, /*defers_request=*/false);
+    transaction_.Commit();
+  } else if (context_.config.addresses.has_ipv6() && !is_searching_station_) {
+    StartStationSearch();
+  }
 }
 
 TimePoint HostPort::GetCoalescingDeadline(Rate rate) const {

@@ -74,7 +74,7 @@ class HostPort {
            !is_write_blocked_ && !resume_time_;
   }
   [[nodiscard]] bool CanAcceptAnyClass() const {
-    return !MustWriteReplies() && context_.custody->HasPacketSlot();
+    return !MustWriteReplies() && context_.custody->HasPacketSlotFor(index_);
   }
   void DispatchFrame(Bytes frame);
   void Refuse(RefusalReason reason) {
@@ -92,7 +92,10 @@ class HostPort {
   void HandleGatewayPacket(IpPacket packet, Bytes source_mac);
   void SendIcmpError(IcmpError error, IpPacket cause, Bytes destination_mac);
   void HandleEchoReply(IpAddress destination, TimePoint send_time);
-  void ConfirmNeighbor(Bytes mac, bool defers_request = true);
+  // These take the MAC address in an announcement, and the source of another frame; see Neighbor.
+  void AnnounceNeighbor(Bytes mac, bool defers_request = true);
+  void ObserveNeighbor(Bytes mac, bool defers_request = true);
+  void ConfirmNeighbor(const MacAddress& mac, bool defers_request);
   void ResetNeighbor();
   // Queues what `write` puts into a buffer, if anything. Returns whether it wrote anything.
   template <typename Writer>
@@ -106,6 +109,7 @@ class HostPort {
   void RequestNeighborIfDue();
   // Sends an ARP request if one is due. Returns the time from which packets may be staged.
   TimePoint ResolveNeighbor();
+  void HandleResolutionTimeout();
   // Whether the host link has finished serializing the staged `packet`.
   [[nodiscard]] bool HasCrossedLink(const Packet& packet) const {
     return packet.ready_time <= context_.now;
@@ -123,9 +127,9 @@ class HostPort {
   void HandleDiscoveryPacket(IpPacket packet, Bytes source_mac);
   void LearnFromIpv6Packet(Bytes bytes, Bytes source_mac);
   void LearnIpv6Address(const DiscoveryMessage& message);
-  // `address` is in the port's prefix.
-  void LearnIpv6Address(IpAddress address, Bytes mac);
+  void LearnIpv6Address(IpAddress address, Bytes mac, bool is_announcement);
   void ChooseSolicitedAddress();
+  void StartStationSearch();
   void SendNeighborSolicitation();
   void SendRouterAdvertisement(const MacAddress& destination);
 
@@ -167,6 +171,12 @@ class HostPort {
   ReplyPermits reply_permits_{context_.config.settings.hold_timeout};
   // Of the IPv6 address for which the port solicits.
   uint64_t station_interface_id_ = AddressPlan::kHostInterfaceId;
+  // This process has had a frame from the neighbor.
+  bool is_station_confirmed_ = false;
+  // No address of the host in the port's prefix is known; see Ipv6Gateway::WriteStationSearch.
+  bool is_searching_station_ = false;
+  // Frames with the MAC address of an earlier connection may still wait in the host.
+  bool has_earlier_neighbor_ = false;
   TimePoint next_advertisement_time_ = TimePoint::min();
 };
 

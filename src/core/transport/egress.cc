@@ -463,8 +463,6 @@ void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
   --channel.queued_count;
   AddPacketCount(key, -packet->packet_count);
   ++ports_[port].progress_count;
-  context_.counters.host_classes[port][key.traffic_class].received.Record(packet->ip_size,
-                                                                          packet->packet_count);
   context_.pool.Release(packet);
 }
 

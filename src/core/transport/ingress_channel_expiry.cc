@@ -43,11 +43,9 @@ bool IngressChannel::HasOtherFlow(HostPortIndex port) const {
 
 // A port without another flow gets backpressure instead.
 HostPortSet IngressChannel::FindPortsThatNeedSpace() {
-  if (!context_.custody->HasPacketSlot()) {
-    // All ports are paused, and any packet's memory helps them.
-    for (size_t port = 0; port < context_.config.host_ports.size(); ++port) {
-      if (HasOtherFlow(port)) return ~HostPortSet();
-    }
+  // Any packet's memory helps a port that a lack of memory pauses.
+  for (size_t port = 0; port < context_.config.host_ports.size(); ++port) {
+    if (!context_.custody->HasPacketSlotFor(port) && HasOtherFlow(port)) return ~HostPortSet();
   }
   HostPortSet ports;
   accounts_.ForEach([&](HostPortIndex port, const Account& account) {

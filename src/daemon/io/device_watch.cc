@@ -13,13 +13,11 @@
 #include <cstring>
 
 #include "base/errors.h"
-#include "daemon/io/offload_headers.h"
 #include "daemon/io/route_socket.h"
 
 namespace suvi {
 namespace {
 
-constexpr size_t kMaxFormerAddressCount = 16;
 constexpr int kMaxReadsPerPoll = 64;
 
 }  // namespace
@@ -91,17 +89,8 @@ void DeviceWatch::ReadChanges(Changes& changes) {
 bool DeviceWatch::UpdateAddress() {
   const MacAddress address = ReadAddress().value_or(address_);
   if (address == address_) return false;
-  std::erase(former_addresses_, address);
-  if (former_addresses_.size() == kMaxFormerAddressCount) former_addresses_.pop_front();
-  former_addresses_.push_back(std::exchange(address_, address));
+  address_ = address;
   return true;
-}
-
-bool DeviceWatch::HasFormerSource(Bytes frame) const {
-  return !former_addresses_.empty() && HasIpEtherType(frame) &&
-         std::ranges::any_of(former_addresses_, [&](const MacAddress& address) {
-           return std::ranges::equal(address, frame.subspan(sizeof address, sizeof address));
-         });
 }
 
 }  // namespace suvi

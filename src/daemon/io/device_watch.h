@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "core/config/address_plan.h"
@@ -39,9 +38,6 @@ class DeviceWatch {
   [[nodiscard]] bool HasDevice() const { return ReadAddress().has_value(); }
   // Whether UpdateAddress would return true.
   [[nodiscard]] bool IsOutdated() const { return ReadAddress().value_or(address_) != address_; }
-  // Whether `frame` is IPv4 from an address that the device no longer has. ARP is never paused, and
-  // so tells whether another device behind the port has taken that address.
-  [[nodiscard]] bool HasFormerSource(Bytes frame) const;
 
  private:
   [[nodiscard]] std::optional<MacAddress> ReadAddress() const;
@@ -51,7 +47,6 @@ class DeviceWatch {
   PollEvents events_ = 0;
   int device_index_;
   MacAddress address_;
-  std::deque<MacAddress> former_addresses_;
 };
 
 }  // namespace suvi

@@ -448,8 +448,7 @@ std::optional<Bytes> TapHostPort::ReadFrame(ClassSet /*readable_classes*/) {
       input_->Pop(batch_time_, std::max(link_time_, earliest_input_time_));
   if (!frame) return std::nullopt;
   if (reader_) taken_frames_.AddTaken(reader_->GetLastQueueIndex(), *frame, input_packet_count());
-  is_input_stale_ = input_->last_push_time() < connection_time_ ||
-                    (monitor_ && monitor_->watch.HasFormerSource(*frame));
+  is_input_stale_ = input_->last_push_time() < connection_time_;
   link_time_ =
       std::max(link_time_, input_time()) +
       rate_.GetTransferTime(frame->size() + (input_packet_count() - 1) * kEthernetHeaderSize);

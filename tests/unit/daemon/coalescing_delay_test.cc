@@ -59,11 +59,14 @@ class CoalescingDelayTest : public testing::Test, private SwitchOutput {
   void SendDatagrams(PortIndex /*port*/, const DatagramBatch& /*batch*/) override {}
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override {
     if (port != 1) return frames.size();
-    frame_counts_.push_back(frames.size());
-    for (const iovec& frame : frames) {
-      written_ports_.push_back(LoadInteger<uint16_t>(static_cast<const uint8_t*>(frame.iov_base) +
-                                                     kLengthPrefixSize + kTestTcpOffset));
+    const size_t old_count = written_ports_.size();
+    for (const iovec& piece : frames) {
+      const uint8_t* frame = static_cast<const uint8_t*>(piece.iov_base) + kLengthPrefixSize;
+      if (LoadInteger<uint16_t>(frame + 12) == kArpEtherType) continue;
+      written_ports_.push_back(LoadInteger<uint16_t>(frame + kTestTcpOffset));
     }
+    if (written_ports_.size() > old_count)
+      frame_counts_.push_back(written_ports_.size() - old_count);
     return frames.size();
   }
 

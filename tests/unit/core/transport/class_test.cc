@@ -153,7 +153,7 @@ TEST_F(ClassTest, RecoveryGivesTheHoldBufferToTheClassThatNeedsIt) {
   source_.config.settings.ingress_buffer = 2;
   source_.config.settings.hold_buffer = 4 * source_.config.host_ports.size();
   for (const TrafficClass traffic_class : {kTrainingClass, kBulkClass}) {
-    source_.counters->host_classes[0][traffic_class].sent.Record(1);
+    source_.counters->host_classes[0][traffic_class].sent.packets.Add();
   }
   SetRoute(false);
   SendPackets(kTrainingClass, 1, 2);
@@ -186,7 +186,7 @@ TEST_F(ClassTest, LateCopyOfAGivenUpPacketFollowsNoLaterOneOfAnotherClass) {
 
 TEST_F(ClassTest, IdleChannelSettlesBeforeAnotherClassNeedsIt) {
   for (const TrafficClass traffic_class : {kTrainingClass, kBulkClass}) {
-    source_.counters->host_classes[0][traffic_class].sent.Record(1);
+    source_.counters->host_classes[0][traffic_class].sent.packets.Add();
   }
   GiveUpPacket();
   for (int period = 0; period < 4; ++period) {

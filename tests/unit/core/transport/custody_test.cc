@@ -170,11 +170,47 @@ TEST_F(CustodyTest, FullMemoryStopsAcceptanceButNotDeliveryAndUnusedChunksAreRet
   EXPECT_TRUE(tor_->custody.is_recovered());
 }
 
+TEST_F(CustodyTest, BacklogInFullMemoryLeavesSlotsToOtherPorts) {
+  memory_.chunk_limit = 42;
+  Start();
+  for (; tor_->custody.HasPacketSlotFor(0); counters_->host_ports[0].accepted.Add()) {
+    AcceptPacket(1500);
+  }
+  const size_t slot_count = 40 * kSlotsPerChunk[GetSizeClass(1500)];
+  EXPECT_NEAR(counters_->accepted.Get(), slot_count * 16 / 17, 1);
+  for (const bool restarts : {false, true}) {
+    if (restarts) Start();
+    EXPECT_FALSE(tor_->custody.HasPacketSlotFor(0));
+    EXPECT_TRUE(tor_->custody.HasPacketSlotFor(1));
+  }
+  memory_.chunk_limit = 43;
+  for (int period = 0; period < 2; ++period) tor_->custody.ReleaseUnusedMemory();
+  EXPECT_TRUE(tor_->custody.HasPacketSlotFor(0));
+}
+
 TEST_F(CustodyTest, StartWithoutSpaceIsRefused) {
   for (const size_t chunk_limit : {0, 1}) {
     memory_.chunk_limit = chunk_limit;
     EXPECT_THROW(Start(), OperationError);
   }
+}
+
+TEST_F(CustodyTest, InterruptedWriteIsCountedInItsClass) {
+  Start();
+  FrameEntry frame = ReceiveCopy(1).at(0);
+  frame.size = kLengthPrefixSize + kEthernetHeaderSize + 100;
+  // The kernel has cut this run after its first packet.
+  FrameEntry run = ReceiveCopy(2).at(0);
+  run.packet_count = 2;
+  run.size = 2 * frame.size;
+  tor_->egress.log().BeginWrite(0, std::array{frame, run});
+  const WriteProgress progress{counters_->commits.count.Get(), run.size};
+  Start(progress);
+  Start(progress);
+  const auto& received = counters_->host_classes[0][frame.traffic_class].received;
+  EXPECT_EQ(received.packets.Get(), 1);
+  EXPECT_EQ(received.bytes.Get(), 100);
+  EXPECT_EQ(counters_->in_doubt.Get(), 2);
 }
 
 TEST_F(CustodyTest, FrameInDoubtIsCountedOnceAndNotWrittenAgain) {

@@ -260,6 +260,33 @@ TEST_F(GatewayTest, FindsTheChangedMacAddressOfASilentHost) {
   EXPECT_EQ(destination, kOtherMac);
 }
 
+TEST_F(GatewayTest, AsksAHostThatAnswersTenTimesASecondAndAnotherOnce) {
+  for (const bool answers : {true, false}) {
+    Send(kFar, BuildArp(2, far_, far_ - 1));
+    int request_count = 0;
+    for (int step = 0; step < 200; ++step) {
+      Send(kNear, BuildPing(near_, far_));
+      if (std::ranges::none_of(Receive(kFar), IsArp)) continue;
+      ++request_count;
+      if (answers) Send(kFar, BuildArp(2, far_, far_ - 1));
+    }
+    EXPECT_NEAR(request_count, answers ? 18 : 2, answers ? 2 : 0);
+  }
+}
+
+TEST_F(GatewayTest, BacklogDoesNotRestoreTheMacAddressBeforeAnAnnouncement) {
+  Send(kFar, BuildPing(far_, near_));
+  for (int step = 0; step < 300; ++step) {
+    if (step == 0) Send(kFar, SetOtherMac(BuildArp(2, far_, far_ - 1)));
+    Send(kFar, BuildPing(far_, near_));
+    Send(kNear, BuildPing(near_, far_));
+    Receive(kNear);
+    const std::vector<Frame> frames = Receive(kFar);
+    ASSERT_EQ(GetMac(frames.at(frames.size() - 1), 0), kOtherMac) << step;
+    if (IsArp(frames[0])) Send(kFar, SetOtherMac(BuildArp(2, far_, far_ - 1)));
+  }
+}
+
 TEST_F(GatewayTest, HandoverDoesNotConfirmAMacAddress) {
   Send(kFar, BuildArp(2, far_, far_ - 1));
   fabric_.RunFor(10ms);

@@ -67,6 +67,11 @@ class Ipv6GatewayTest : public testing::Test, private HostDriver {
     for (const HostIndex host : {kNear, kFar}) connections_[host] = fabric_.ConnectHost(host);
   }
 
+  void Reconnect(HostIndex host) {
+    connections_[host]->is_closed = true;
+    connections_[host] = fabric_.ConnectHost(host);
+  }
+
   void Send(HostIndex host, const Ipv6Frame& frame) {
     connections_[host]->to_switch.WriteFrame(frame.Build());
     fabric_.WakeHost(host);
@@ -245,6 +250,31 @@ TEST_F(Ipv6GatewayTest, PortSolicitsForTheAddressOfAWaitingPacket) {
                                              "fd00:5::1234:5678", {2, 1, 2, 0, 0, 0, 0, 8}));
   EXPECT_EQ(GetDestinationMac(packet), kOtherMac);
   EXPECT_EQ(packet[20], IPPROTO_UDP);
+}
+
+TEST_F(Ipv6GatewayTest, StationKeepsThePortWithANewMacAddress) {
+  const Ipv6Frame message = MakeMessage(ND_NEIGHBOR_ADVERT, "fd00:5::99", "ff02::1", "fd00:5::99");
+  Exchange(message);
+  Exchange(SetOtherMac(message));
+  EXPECT_EQ(GetStationMac("fd00:5::99"), kOtherMac);
+}
+
+TEST_F(Ipv6GatewayTest, PortSearchesForTheRouterOfAPrefix) {
+  // From an address in the port's prefix, and from one behind the router.
+  for (const char* address : {"fd00:5:0:200::99", "2001:db8::1"}) {
+    Reconnect(kFar);
+    Send(kNear, {ParseIpAddress("fd00:5::2"), ParseIpAddress("2001:db8::2")});
+    const std::vector<Frame> frames = Receive(kFar, 250ms);
+    ASSERT_EQ(frames.size(), 3);
+    EXPECT_EQ(DescribeMessage(frames[1]), "fd00:5:0:200::1 > ff02::1, 64: 128/0");
+    Ipv6Frame reply = MakeMessage(ICMP6_ECHO_REPLY, address, "fd00:5:0:200::1");
+    std::copy_n(&frames[1][kIpv6PayloadOffset + 4], 4, &reply.payload[4]);
+    Send(kFar, reply);
+    const Frame packet = Receive(kFar).at(0);
+    EXPECT_EQ(packet[20], IPPROTO_UDP);
+    EXPECT_EQ(GetDestinationMac(packet), kHostMac);
+  }
+  EXPECT_EQ(fabric_.GetCounters("tor-1-0").host_ports[0].refused.Get(), 0);
 }
 
 TEST_F(Ipv6GatewayTest, SecondStationTakesThePortOnlyWhenTheFirstStopsAnswering) {
