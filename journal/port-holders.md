@@ -72,9 +72,20 @@ broadcasts, whose TCP Linux ignores. The address stays if the core had been told
 
 `apply` refuses to remove a dead ToR's host whose socket has frames, which it counts with `MSG_PEEK`.
 
+## Accepting
+A ToR that was killed between `accept` and `sendmsg` closed that connection, and the frames that its client had written were in no counter: 2 of 185 kills at 450 connections a second.
+Some process must call `accept`, and it can be killed before it has shared the result. But it need not be one that faults and commands aim at.
+
+| Option | Outcome |
+|---|---|
+| A holder accepts | Not built. It moves the window to the death of a holder, and each connection waits for one that may be paused |
+| A child that shares the ToR's descriptor table | Not built. The table owns the ToR's POSIX lock, so a dead ToR would look alive until the child has run |
+| **A child with a copy of the table** | Chosen. It passes the connection to the ToR and both holders, and exits. A start waits for it by an `flock` that the child inherits, because the copy has the UDP ports |
+
+The ToR waits for the child, so each connection costs its event loop two task switches. If a limit prevents the child, the ToR accepts by itself.
+
 ## What remains
-A ToR that is killed between `accept` and `sendmsg` closes that connection, before it has read or written a byte. Some process must call `accept`, and it can
-be killed before it has shared the result. A holder that accepted would move the window into the holder, and make each connection wait for it.
+A signal that kills the child too, as for the whole process group or for a lack of memory, can still close the connection. So can the ToR's death while both holders' queues are full.
 
 ## Measurements
 On four cores of a virtual machine that other work kept saturated, with Linux 7.3.

@@ -16,6 +16,7 @@
 #include "daemon/custody_file.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/handover/take_over.h"
+#include "daemon/holder/accept_process.h"
 #include "daemon/huge_page_heap.h"
 #include "daemon/io/memory_budget.h"
 #include "daemon/space_reserve.h"
@@ -64,6 +65,7 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   const int lock_file = OpenLockFile(switch_name);
   if (!is_successor) {
     LockAsOwner(lock_file);
+    WaitForAcceptProcess(GetStateFileName(switch_name));
     if (config.is_tor()) RemoveUntrustedState(switch_name, state.process_commits());
   }
   const auto custody_file =

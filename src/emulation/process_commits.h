@@ -8,6 +8,7 @@
 #include "base/switch_counters.h"
 #include "base/traffic_class.h"
 #include "core/custody/custody_interface.h"
+#include "core/wire/run.h"
 
 namespace suvi {
 
@@ -45,6 +46,8 @@ struct OutputCommit {
   uint64_t written_size = 0;
   mmsghdr message{};
   bool is_tap = false;
+  // The write consists of this many ProcessCommits::frame_messages instead of `message`.
+  uint8_t frame_message_count = 0;
 };
 
 // The packet run that is being written to a TAP device, which takes it in several writes. Its
@@ -216,7 +219,11 @@ struct ProcessCommits {
   [[nodiscard]] WriteProgress GetWriteProgress() {
     const OutputCommit& last = output.Get();
     if (last.is_tap) return {last.commit_count, 0, started_frames, finished_frames};
-    return {last.commit_count, last.written_size + last.message.msg_len};
+    uint64_t size = last.written_size + last.message.msg_len;
+    for (size_t index = 0; index < last.frame_message_count; ++index) {
+      size += frame_messages.at(index).msg_len;
+    }
+    return {last.commit_count, size};
   }
 
   // Completes the ports' last commits. Call it before anything else counts a refusal.
@@ -251,6 +258,7 @@ struct ProcessCommits {
   FrameSet started_frames;
   FrameSet finished_frames;
   DoubleBuffer<TapRunCommit> tap_run;
+  std::array<mmsghdr, kMaxRunPacketCount> frame_messages{};
   std::array<PortCommits, kMaxHostsPerRack> ports;
   // Every read from a host goes here first, because a kill can precede its checksum. It holds the
   // largest frame.

@@ -141,6 +141,28 @@ def test_client_that_connects_to_a_dead_tor_waits_for_it(pair):
                                                                 b"new connection"]
 
 
+@pytest.mark.skipif(not shutil.which("strace") or os.geteuid() != 0, reason="needs strace as root")
+def test_connection_survives_a_kill_directly_after_its_accept(pair):
+    fabric, first, second, holders = pair
+    holders.wait_for_ports(4)
+    log = fabric.directory / "strace.log"
+    with subprocess.Popen(["strace", "--follow-forks", f"--output={log}",
+                           f"--attach={fabric.get_switch('tor-0')['pid']}", "--trace=accept4",
+                           "--inject=accept4:delay_exit=2s"],
+                          stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            assert "attached" in tracer.stderr.readline()
+            with socket.socket(socket.AF_UNIX) as connection:
+                connection.connect(first.host["socket"])
+                frame = first.build_udp_frame(second.ip, b"new connection")
+                connection.sendall(struct.pack("!I", len(frame)) + frame)
+                wait_until(lambda: "DELAYED" in log.read_text())
+                fabric.run("fault", "restart", "tor-0")
+                assert second.receive_udp() == b"new connection"
+        finally:
+            tracer.terminate()
+
+
 def test_silent_client_gets_packets_at_its_mac_address_after_a_kill(pair):
     fabric, first, second, _ = pair
     fabric.run("fault", "restart", "tor-0")

@@ -1,6 +1,8 @@
 #include "daemon/holder/holder_client.h"
 
+#include "daemon/daemon_interface.h"
 #include "daemon/handover/process_state.h"
+#include "daemon/holder/accept_process.h"
 #include "daemon/io/descriptor_passing.h"
 #include "daemon/io/socket_calls.h"
 
@@ -28,14 +30,36 @@ HolderClient::Handle HolderClient::HoldPort(HostPortIndex port, bool is_inherite
   return AddEntry(id.Get(), {port, std::move(exporter)});
 }
 
+std::pair<FileDescriptor, uint64_t> HolderClient::AcceptConnection(HostPortIndex port,
+                                                                   const FileDescriptor& listener) {
+  if (!WaitForInput(listener, 0)) return {};
+  std::array<const FileDescriptor*, kHolderCount> sockets{};
+  for (size_t index = 0; index < kHolderCount; ++index) {
+    Channel& channel = channels_[index];
+    if (channel.socket.is_open() && SendChanges(channel)) sockets[index] = &channel.socket;
+  }
+  const uint64_t id = CreateEntryId();
+  std::optional<AcceptResult> result;
+  if (sockets != decltype(sockets){}) {
+    result = AcceptInChildProcess(listener, sockets,
+                                  EncodeHolderMessage({kEntry, port, id, EncodeHostIoState({})}),
+                                  directory_ / GetStateFileName(switch_name_));
+  }
+  if (!result) return {suvi::AcceptConnection(listener), id};
+  for (size_t index = 0; index < kHolderCount; ++index) {
+    if (result->is_held[index]) channels_[index].sent_id = id;
+  }
+  return {std::move(result->socket), id};
+}
+
 HolderClient::Handle HolderClient::HoldConnection(HostPortIndex port, const FileDescriptor& socket,
-                                                  uint64_t inherited_id) {
+                                                  uint64_t id) {
   const auto export_socket = [descriptor = socket.get()] {
     HostIoState state;
     state.descriptors.push_back(DuplicateDescriptor(descriptor));
     return state;
   };
-  return AddEntry(inherited_id != 0 ? inherited_id : CreateEntryId(), {port, export_socket});
+  return AddEntry(id, {port, export_socket});
 }
 
 HolderClient::Handle HolderClient::AddEntry(uint64_t id, Entry entry) {

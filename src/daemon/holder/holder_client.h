@@ -13,7 +13,7 @@
 namespace suvi {
 
 // A running ToR's side of holder_protocol.h. It sends each change to both holders, and all entries
-// to one that has started anew. No call blocks, and forwarding never depends on a holder.
+// to one that has started anew. No call waits for a holder, so forwarding never depends on one.
 class HolderClient {
  public:
   // Returns duplicates of an entry's descriptors, and the rest of the state as its description.
@@ -46,9 +46,13 @@ class HolderClient {
   [[nodiscard]] Handle HoldPort(HostPortIndex port, bool is_inherited, Exporter exporter);
   // Voids the entries of a port that has no descriptors.
   void VoidPort(HostPortIndex port) { commits_.ports[port].base_entry_id.Set(0); }
-  // `inherited_id` is zero for a new connection. Its socket must stay open while the handle exists.
+  // Returns a waiting client's connection, which the holders already have if they can, and its id.
+  // HoldConnection must follow if the socket is open. It waits for a child process to run.
+  std::pair<FileDescriptor, uint64_t> AcceptConnection(HostPortIndex port,
+                                                       const FileDescriptor& listener);
+  // The socket must stay open while the handle exists.
   [[nodiscard]] Handle HoldConnection(HostPortIndex port, const FileDescriptor& socket,
-                                      uint64_t inherited_id = 0);
+                                      uint64_t id);
   // Whether to accept a connection now. False while the holders run and neither has queue space for
   // it, for at most kMaxCongestionDuration.
   bool CanHoldConnection(TimePoint now);

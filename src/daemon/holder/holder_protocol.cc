@@ -24,7 +24,7 @@ constexpr size_t kMaxMessageSize = 4096;
 
 }  // namespace
 
-bool SendHolderMessage(const FileDescriptor& socket, const HolderMessage& message) {
+std::vector<uint8_t> EncodeHolderMessage(const HolderMessage& message) {
   const Header header{message.id, message.port, static_cast<uint32_t>(message.kind)};
   std::vector<uint8_t> bytes(sizeof header + message.text.size());
   if (bytes.size() > kMaxMessageSize) {
@@ -32,7 +32,12 @@ bool SendHolderMessage(const FileDescriptor& socket, const HolderMessage& messag
   }
   std::memcpy(bytes.data(), &header, sizeof header);
   std::ranges::copy(message.text, bytes.begin() + sizeof header);
-  return SendWithDescriptors(socket, bytes, message.descriptors, MSG_DONTWAIT);
+  return bytes;
+}
+
+bool SendHolderMessage(const FileDescriptor& socket, const HolderMessage& message) {
+  return SendWithDescriptors(socket, EncodeHolderMessage(message), message.descriptors,
+                             MSG_DONTWAIT);
 }
 
 // Without privileges, RLIMIT_NOFILE also bounds the descriptors that a user has in queues.

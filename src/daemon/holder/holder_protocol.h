@@ -63,6 +63,8 @@ struct HolderMessage {
 // Messages of kind kEntry, by their id.
 using HeldEntries = std::map<uint64_t, HolderMessage>;
 
+// Without the descriptors.
+std::vector<uint8_t> EncodeHolderMessage(const HolderMessage& message);
 // Never blocks. Sets errno if it returns false.
 bool SendHolderMessage(const FileDescriptor& socket, const HolderMessage& message);
 // Whether `error`, an errno of SendHolderMessage or OpenHolderChannel, ends once the receiver

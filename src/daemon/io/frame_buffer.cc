@@ -5,17 +5,16 @@
 
 #include "base/errors.h"
 #include "core/custody/custody_checksum.h"
-#include "daemon/io/host_port_io.h"
 
 namespace suvi {
 
-FrameBuffer::FrameBuffer(const PortStorage& storage, size_t max_read_size, bool has_stream_ended)
-    : file_(storage.input_path, kLengthPrefixSize + kMaxFrameSize),
-      storage_(storage),
-      max_read_size_(max_read_size) {
+FrameBuffer::FrameBuffer(const PortStorage& storage, size_t max_read_size, bool has_stream_ended,
+                         bool defers_file)
+    : storage_(storage), max_read_size_(max_read_size) {
+  if (!defers_file) OpenFile();
   storage_.DiscardTapInput();
   SetSuspended(false);
-  Recover(has_stream_ended);
+  if (!defers_file) Recover(has_stream_ended);
 }
 
 void FrameBuffer::SetSuspended(bool is_suspended) {
@@ -28,10 +27,10 @@ void FrameBuffer::SetSuspended(bool is_suspended) {
 
 std::optional<Bytes> FrameBuffer::FindInput(const StreamInputCommit& last) {
   if (last.size == 0) return Bytes();
-  if (!file_.Reserve(last.size)) return std::nullopt;
+  if (!file_->Reserve(last.size)) return std::nullopt;
   const bool is_in_file = last.read_number == 0;
   const Bytes input =
-      (is_in_file ? file_.bytes() : MutableBytes(storage_.commits.read_buffer)).first(last.size);
+      (is_in_file ? file_->bytes() : MutableBytes(storage_.commits.read_buffer)).first(last.size);
   // A port that was out of service meanwhile has lost read_buffer.
   const bool is_valid = is_in_file ? HashStoredBytes(input.data(), input.size()) == last.checksum
                                    : last.read_number == storage_.commits.read_count.Get();
@@ -42,7 +41,7 @@ void FrameBuffer::DiscardInput() {
   PrintWarning("discarding " + storage_.input_path.string() + ": it is not as last committed");
   StreamPosition end = commit().Get().end;
   end.is_in_frame = false;
-  std::copy_n(end.prefix.begin(), end.prefix_size, file_.bytes().begin());
+  std::copy_n(end.prefix.begin(), end.prefix_size, file_->bytes().begin());
   storage_.ReplaceStreamInput({.rx_frames = storage_.rx_frames(),
                                .skip_size = end.skip_size,
                                .checksum = HashStoredBytes(end.prefix.data(), end.prefix_size),
@@ -67,7 +66,7 @@ void FrameBuffer::Recover(bool has_stream_ended) {
     if (!HasFrame()) return FinishStream();
   }
   if (next.read_number != 0) return CommitToFile();
-  next.checksum = HashStoredBytes(file_.bytes().data(), next.size);
+  next.checksum = HashStoredBytes(file_->bytes().data(), next.size);
   commit().Set(next);
 }
 
@@ -84,7 +83,7 @@ mmsghdr& FrameBuffer::PrepareInput(size_t run_size) {
                 .size = static_cast<uint32_t>(rest.size()),
                 .is_reading = true});
   has_read_buffer_ = true;
-  const size_t capacity = std::min(file_.bytes().size(), commits.read_buffer.size());
+  const size_t capacity = std::min(file_->bytes().size(), commits.read_buffer.size());
   const size_t aligned_size = run_size > 0 ? capacity / run_size * run_size : 0;
   read_piece_ = {&commits.read_buffer[rest.size()],
                  aligned_size > rest.size() ? aligned_size - rest.size()
@@ -110,8 +109,8 @@ void FrameBuffer::CommitToFile() {
   if (const Bytes rest = cursor_.rest; !rest.empty()) {
     next.checksum = HashStoredBytes(rest.data(), rest.size());
     next.size = rest.size();
-    std::memcpy(file_.bytes().data(), rest.data(), rest.size());
-    cursor_.rest = file_.bytes().first(rest.size());
+    std::memcpy(file_->bytes().data(), rest.data(), rest.size());
+    cursor_.rest = file_->bytes().first(rest.size());
   }
   commit().Set(next);
   has_read_buffer_ = false;
@@ -120,7 +119,7 @@ void FrameBuffer::CommitToFile() {
 void FrameBuffer::FinishStream() {
   storage_.CommitRefusals(commit(), {}, RefusalReason::kMalformed, cursor_.rest.empty() ? 0 : 1);
   cursor_ = {};
-  file_.Shrink();
+  file_->Shrink();
 }
 
 Bytes FrameBuffer::TakeFrame() {

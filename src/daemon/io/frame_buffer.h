@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "daemon/io/frame_cursor.h"
+#include "daemon/io/host_port_io.h"
 #include "daemon/io/port_storage.h"
 
 namespace suvi {
@@ -17,7 +18,14 @@ class FrameBuffer {
   // Continues the stream that the previous FrameBuffer left in `storage`. If its connection has
   // ended, only the complete frames remain. If the file is damaged or gone, its frames are counted
   // as lost, and the stream goes on with the next one.
-  FrameBuffer(const PortStorage& storage, size_t max_read_size, bool has_stream_ended);
+  // `defers_file` is for a stream that has never been read. OpenFile must then precede
+  // PrepareInput.
+  FrameBuffer(const PortStorage& storage, size_t max_read_size, bool has_stream_ended,
+              bool defers_file = false);
+
+  [[nodiscard]] bool has_file() const { return file_.has_value(); }
+  // Throws std::system_error if there is no space for the file.
+  void OpenFile() { file_.emplace(storage_.input_path, kLengthPrefixSize + kMaxFrameSize); }
 
   // Returns the argument of recvmmsg(2), with one piece. HasFrame must be false. Invalidates
   // earlier frames. CommitInput must follow, also if the call fails. With a `run_size`, the input
@@ -58,7 +66,7 @@ class FrameBuffer {
   FrameCursor cursor_;
   bool has_read_buffer_ = false;
   // It always has space for cursor_.rest.
-  InputFile file_;
+  std::optional<InputFile> file_;
   PortStorage storage_;
   size_t max_read_size_;
   iovec read_piece_{};

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <climits>
 #include <set>
 #include <utility>
 
@@ -35,6 +36,10 @@ constexpr size_t kReadSize = 44 << 10;
 constexpr size_t kMaxPrefetchedFrameCount = 20;
 // The counter `unread` can include what a client has read for this long before it closed.
 constexpr Duration kUnreadCheckInterval = std::chrono::milliseconds(10);
+constexpr Duration kFileRetryInterval = std::chrono::milliseconds(100);
+// Linux charges a socket buffer less than this and twice its bytes: it rounds up the sum of the
+// bytes and struct skb_shared_info to a power of two, and adds struct sk_buff.
+constexpr size_t kMaxMessageOverhead = 2048;
 
 // Two batches: one read then empties the socket even after a late wake-up, and a host that reads
 // once per batch interval never blocks the output. A deeper buffer would only queue frames where
@@ -43,14 +48,20 @@ int GetBufferSize(double batch_size) {
   return static_cast<int>(std::clamp<double>(2 * batch_size, 32 << 10, kMaxBufferSize));
 }
 
+// Returns the resulting SO_SNDBUF, which is twice the lower of `size` and net.core.wmem_max.
+int SetSendBufferSize(const FileDescriptor& socket, int size) {
+  SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, size);
+  socklen_t option_size = sizeof size;
+  CheckSystemCall(getsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &size, &option_size),
+                  "getsockopt");
+  return size;
+}
+
 // Linux queues a write to a Unix stream socket in buffers that it allocates whole or not at all.
 // Each takes 32 KB of pages and a head of over 3 KB, or half the send buffer less 64 bytes
 // (unix_stream_sendmsg). A write that reaches into the head gets its pages in one allocation.
 size_t GetAtomicWriteSize(const FileDescriptor& socket, int buffer_size) {
-  SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size);
-  socklen_t option_size = sizeof buffer_size;
-  CheckSystemCall(getsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &buffer_size, &option_size),
-                  "getsockopt");
+  buffer_size = SetSendBufferSize(socket, buffer_size);
   const size_t size = std::min(34 << 10, buffer_size / 2 - 64);
   if (size < kMaxRunSize + kMaxRunPacketCount * kPrefixedHeaderSize) {
     throw OperationError(fmt::format(
@@ -75,6 +86,36 @@ std::optional<IpPacket> ParseIpv4Fragment(Bytes frame) {
   return packet && packet->is_fragment() && !packet->is_ipv6() ? packet : std::nullopt;
 }
 
+size_t GetPrefixedFrameSize(const uint8_t* prefix) {
+  return kLengthPrefixSize + LoadInteger<uint32_t>(prefix);
+}
+
+// Sends each of OutputCommit::frame_message_count messages that has no msg_len yet. Their frames
+// are in read_buffer, and end at a length of 0. Sets errno if it returns false.
+bool SendStoredRun(ProcessCommits& commits, const FileDescriptor& socket) {
+  const size_t count = commits.output.Get().frame_message_count;
+  std::array<iovec, kMaxRunPacketCount> pieces;
+  size_t sent_count = 0;
+  uint8_t* end = commits.read_buffer.data();
+  for (size_t index = 0; index < count; ++index) {
+    uint8_t* const begin = end;
+    // The last message has several frames only if net.core.wmem_max is too low for the run.
+    do {
+      end += GetPrefixedFrameSize(end);
+    } while (index + 1 == count && LoadInteger<uint32_t>(end) != 0);
+    pieces.at(index) = {begin, static_cast<size_t>(end - begin)};
+    commits.frame_messages[index].msg_hdr = {.msg_iov = &pieces[index], .msg_iovlen = 1};
+    if (commits.frame_messages[index].msg_len > 0) ++sent_count;
+  }
+  while (sent_count < count) {
+    const int result = TEMP_FAILURE_RETRY(sendmmsg(
+        socket.get(), &commits.frame_messages[sent_count], count - sent_count, MSG_NOSIGNAL));
+    if (result < 0) return false;
+    sent_count += result;
+  }
+  return true;
+}
+
 bool IsClosed(const FileDescriptor& socket) {
   pollfd entry{.fd = socket.get()};
   return poll(&entry, 1, 0) > 0;
@@ -83,12 +124,24 @@ bool IsClosed(const FileDescriptor& socket) {
 }  // namespace
 
 StreamHostPort::Input::Input(const PortStorage& storage, const HostIoState& state)
-    : buffer(
-          storage, kReadSize, /*has_stream_ended=*/
-          std::ranges::count(state.connection_ids, storage.stream_commits().entry_id.Get()) == 0),
+    : buffer(storage, kReadSize, /*has_stream_ended=*/
+             std::ranges::count(state.connection_ids, storage.stream_commits().entry_id.Get()) == 0,
+             /*defers_file=*/storage.stream_class != kDefaultClass &&
+                 storage.stream_commits().entry_id.Get() == 0),
       traffic_class(storage.stream_class),
       frame_class(traffic_class),
       read_time(GetMonotonicTime()) {}
+
+bool StreamHostPort::Input::OpenFile(TimePoint now) try {
+  if (!buffer.has_file() && now >= retry_time.value_or(now)) buffer.OpenFile();
+  return buffer.has_file();
+} catch (const std::system_error& error) {
+  if (!std::exchange(retry_time, now + kFileRetryInterval)) {
+    PrintWarning(fmt::format("a connection of class {} waits: {}",
+                             kTrafficClassNames[traffic_class], error.what()));
+  }
+  return false;
+}
 
 size_t StreamHostPort::Input::GetUnreadSize() const {
   size_t unread_size = buffer.HasFrame() ? buffer.size() : 0;
@@ -148,8 +201,10 @@ void StreamHostPort::InheritConnections(HostIoState& state) {
   }
   if (!connections_.empty() && connections_.back().entry.id() == commits.output_entry_id.Get()) {
     connections_.back().unread_packets = UnreadPacketLog(commits.unread_packet_count.Get());
+    FinishInterruptedRun();
   } else {
     // That client has been replaced or disconnected, and need not read the rest.
+    commits.is_connection_reported.Set(false);
     storage_.counters.unread.Add(commits.unread_packet_count.Get());
     StoreUnreadCount();
   }
@@ -159,9 +214,8 @@ void StreamHostPort::InheritConnections(HostIoState& state) {
   is_peer_visible_ = is_connected_ && IsPeerVisible(connections_.back().socket);
 }
 
-void StreamHostPort::AddConnection(Input& input, FileDescriptor socket, uint64_t inherited_id) {
-  HolderClient::Handle entry =
-      storage_.holders->HoldConnection(storage_.port, socket, inherited_id);
+void StreamHostPort::AddConnection(Input& input, FileDescriptor socket, uint64_t entry_id) {
+  HolderClient::Handle entry = storage_.holders->HoldConnection(storage_.port, socket, entry_id);
   SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size_);
   // What the old connection has queued stays readable.
   if (!input.connections.empty()) shutdown(input.connections.back().socket.get(), SHUT_RDWR);
@@ -231,7 +285,8 @@ void StreamHostPort::AddToPoll(PollSet& poll_set, ClassSet readable_classes) {
   if (CanAcceptConnection() && !storage_.holders->is_congested())
     poll_set.AddListener(listener_, listener_status_);
   for (Input& input : inputs_) {
-    input.is_polled = !input.IsPaused(readable_classes) && input.is_open();
+    input.is_polled =
+        !input.IsPaused(readable_classes) && input.is_open() && input.buffer.has_file();
     for (Connection& connection : input.connections) {
       const bool is_input = input.is_polled && &connection == &input.connections.front();
       const bool is_output = is_connected_ && &connection == &connections_.back();
@@ -265,7 +320,7 @@ void StreamHostPort::BeginBatch(TimePoint now) {
   for (Input& input : inputs_) {
     input.is_yielding = false;
     const bool is_empty = input.is_polled && (input.connections.front().events & ~POLLOUT) == 0;
-    input.remaining_read_size = is_empty ? 0 : max_read_size_;
+    input.remaining_read_size = is_empty || !input.OpenFile(now) ? 0 : max_read_size_;
   }
   if (is_connected_) {
     const PollEvents events = connections_.back().events;
@@ -287,25 +342,20 @@ void StreamHostPort::BeginBatch(TimePoint now) {
 
 void StreamHostPort::AcceptConnections(TimePoint now) {
   while (CanAcceptConnection() && storage_.holders->CanHoldConnection(now)) {
-    FileDescriptor socket = AcceptConnection(listener_);
+    auto [socket, entry_id] = storage_.holders->AcceptConnection(storage_.port, listener_);
     if (!socket.is_open()) return;
     const TrafficClass traffic_class = GetConnectionClass(socket);
-    try {
-      GetInput(traffic_class).remaining_read_size = max_read_size_;
-    } catch (const std::system_error& error) {
-      PrintWarning(fmt::format("closing a class connection of {}: {}", path_, error.what()));
-      continue;
-    }
-    traffic_class == kDefaultClass
-        ? AcceptMainConnection(std::move(socket))
-        : AddConnection(GetInput(traffic_class), std::move(socket), /*inherited_id=*/0);
+    Input& input = GetInput(traffic_class);
+    traffic_class == kDefaultClass ? AcceptMainConnection(std::move(socket), entry_id)
+                                   : AddConnection(input, std::move(socket), entry_id);
+    if (input.OpenFile(now)) input.remaining_read_size = max_read_size_;
   }
 }
 
-void StreamHostPort::AcceptMainConnection(FileDescriptor socket) {
+void StreamHostPort::AcceptMainConnection(FileDescriptor socket, uint64_t entry_id) {
   PortCommits& commits = storage_.port_commits();
   commits.is_connection_reported.Set(false);
-  AddConnection(inputs_.front(), std::move(socket), /*inherited_id=*/0);
+  AddConnection(inputs_.front(), std::move(socket), entry_id);
   if (connections_.size() > 1) FinishOutput(connections_[connections_.size() - 2]);
   commits.output_entry_id.Set(connections_.back().entry.id());
   is_peer_visible_ = IsPeerVisible(connections_.back().socket);
@@ -313,6 +363,7 @@ void StreamHostPort::AcceptMainConnection(FileDescriptor socket) {
   unread_size_.reset();
   is_connected_ = true;
   is_output_blocked_ = false;
+  send_buffer_size_ = 0;
 }
 
 void StreamHostPort::CloseFinishedConnections(Input& input) {
@@ -491,7 +542,11 @@ size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
   while (is_connected_ && frame_count < frames.size()) {
     const std::span<const iovec> rest = frames.subspan(frame_count);
     const size_t count = write.Build(is_peer_visible_ ? rest : rest.first(1), max_write_size_);
-    if (!WriteAtomically(write.pieces(), write.size(), written_size)) break;
+    const size_t packet_count = GetPrefixedPacketCount(rest[0].iov_base);
+    const bool is_written = is_peer_visible_ || packet_count == 1
+                                ? WriteAtomically(write.pieces(), write.size(), written_size)
+                                : WriteRun(write.pieces(), packet_count, written_size);
+    if (!is_written) break;
     written_size += write.size();
     frame_count += count;
   }
@@ -543,9 +598,73 @@ bool StreamHostPort::WriteAtomically(std::span<const iovec> pieces, size_t size,
     }
     return true;
   }
+  HandleWriteError();
+  return false;
+}
+
+void StreamHostPort::HandleWriteError() {
   is_reset_ = errno == ECONNRESET;
   if (errno == EPIPE || is_reset_) is_connected_ = false;
-  return false;
+}
+
+// Linux takes a message while the socket's charge is below SO_SNDBUF, and reports POLLOUT from a
+// quarter of that down.
+size_t StreamHostPort::ReserveMessages(size_t count, size_t max_size) {
+  const FileDescriptor& socket = connections_.back().socket;
+  const size_t max_charge = 2 * max_size + kMaxMessageOverhead;
+  const size_t min_buffer_size = count * max_charge * 4 / 3;
+  if (send_buffer_size_ < min_buffer_size) {
+    send_buffer_size_ = SetSendBufferSize(
+        socket, std::max(buffer_size_, static_cast<int>(min_buffer_size / 2 + 1)));
+  }
+  const size_t charge = QueryUnfinishedWriteSize(socket).value_or(send_buffer_size_);
+  if (charge >= send_buffer_size_) return 0;
+  const size_t available_count = 1 + (send_buffer_size_ - charge - 1) / max_charge;
+  if (available_count >= count) return count;
+  return charge > send_buffer_size_ / 4 ? 0 : available_count;
+}
+
+// A signal can end sendmmsg after any message. So the frames go through read_buffer, from which the
+// next process sends the rest, into the room that this one has reserved.
+bool StreamHostPort::WriteRun(std::span<const iovec> pieces, size_t frame_count,
+                              size_t written_size) {
+  // No frame of a run is larger than the first.
+  const size_t message_count = ReserveMessages(
+      frame_count, GetPrefixedFrameSize(static_cast<const uint8_t*>(pieces[0].iov_base)));
+  if (message_count == 0) return false;
+  ProcessCommits& commits = storage_.commits;
+  OutputCommit& commit = commits.output.Set({storage_.counters.commits.count.Get(), written_size});
+  commits.BeginRead();
+  uint8_t* end = commits.read_buffer.data();
+  for (const iovec& piece : pieces) {
+    end = std::copy_n(static_cast<const uint8_t*>(piece.iov_base), piece.iov_len, end);
+  }
+  StoreInteger<uint32_t>(end, 0);
+  std::fill_n(commits.frame_messages.begin(), message_count, mmsghdr{});
+  OrderStores();
+  commit.frame_message_count = message_count;
+  if (SendStoredRun(commits, connections_.back().socket)) return true;
+  HandleWriteError();
+  if (commits.frame_messages[0].msg_len == 0) return false;
+  // The client has closed within the run, and sendmmsg may have taken the ECONNRESET.
+  shutdown(connections_.back().socket.get(), SHUT_RDWR);
+  is_reset_ = true;
+  is_connected_ = false;
+  return true;
+}
+
+// If that fails, the core counts the run as in_doubt.
+void StreamHostPort::FinishInterruptedRun() {
+  const OutputCommit& commit = storage_.commits.output.Get();
+  if (commit.frame_message_count == 0 || storage_.commits.frame_messages[0].msg_len == 0 ||
+      commit.commit_count != storage_.counters.commits.count.Get() ||
+      storage_.counters.last_host_write.port != storage_.port) {
+    return;
+  }
+  const FileDescriptor& socket = connections_.back().socket;
+  SetSendBufferSize(socket, INT_MAX / 2);
+  SendStoredRun(storage_.commits, socket);
+  SetSendBufferSize(socket, buffer_size_);
 }
 
 }  // namespace suvi

@@ -23,9 +23,9 @@ namespace suvi {
 // The same holds for the input of each class's own connections; see class_connection.h.
 // ClassScheduler chooses among them. Each pauses while the class of its last frame is not readable.
 //
-// The listener and the connections outlive the process. The holders have each connection before it
-// is read or written, every write ends at a frame's end, and all else is in the PortStorage. So a
-// handover and a start after a crash are the same here.
+// The listener and the connections outlive the process. The holders get each connection even if
+// the process is killed as it accepts, every write ends at a frame's end, and all else is in the
+// PortStorage. So a handover and a start after a crash are the same here.
 class StreamHostPort final : public HostPortIo {
  public:
   // `batch_size` is the number of bytes that the host link carries in one batch interval.
@@ -80,6 +80,9 @@ class StreamHostPort final : public HostPortIo {
   struct Input {
     Input(const PortStorage& storage, const HostIoState& state);
 
+    // Returns false while the file system has no space for the buffer's file.
+    bool OpenFile(TimePoint now);
+
     [[nodiscard]] bool is_open() const {
       return !connections.empty() && !connections.front().is_input_finished;
     }
@@ -97,6 +100,8 @@ class StreamHostPort final : public HostPortIo {
     // Its next frame is a fragment that waits for another input's.
     bool is_yielding = false;
     TimePoint read_time;
+    // For OpenFile, after a failure.
+    std::optional<TimePoint> retry_time;
     // Of the connection that `buffer` was read from; 0 if that is unknown.
     uint64_t entry_id = 0;
     // See MarkInput.
@@ -107,15 +112,15 @@ class StreamHostPort final : public HostPortIo {
     std::deque<Connection> connections;
   };
 
-  // Creates it if it is missing.
+  // Creates it if it is missing, which cannot fail for a class that no process has read.
   Input& GetInput(TrafficClass traffic_class, const HostIoState& state = {});
   void ActivateInput(Input& input);
   [[nodiscard]] bool CanAcceptConnection() const;
   [[nodiscard]] HostIoState ExportListener() const;
   void InheritConnections(HostIoState& state);
-  void AddConnection(Input& input, FileDescriptor socket, uint64_t inherited_id);
+  void AddConnection(Input& input, FileDescriptor socket, uint64_t entry_id);
   void AcceptConnections(TimePoint now);
-  void AcceptMainConnection(FileDescriptor socket);
+  void AcceptMainConnection(FileDescriptor socket, uint64_t entry_id);
   // Returns false if the next frame of `input` must wait, and otherwise records it as taken.
   bool KeepFragmentOrder(Input& input);
   void FindOpenDatagrams();
@@ -135,6 +140,13 @@ class StreamHostPort final : public HostPortIo {
   // Writes all of `pieces`, which have `size` bytes, or none. `written_size` bytes of the
   // WriteFrames call precede them.
   bool WriteAtomically(std::span<const iovec> pieces, size_t size, size_t written_size);
+  // The same for a run with `frame_count` packets, of which each gets its own socket buffer.
+  bool WriteRun(std::span<const iovec> pieces, size_t frame_count, size_t written_size);
+  void FinishInterruptedRun();
+  // Returns the number of messages of up to `max_size` bytes that the socket is certain to take,
+  // up to `count`. It is 0 if a poll for POLLOUT should come first.
+  size_t ReserveMessages(size_t count, size_t max_size);
+  void HandleWriteError();
 
   PortStorage storage_;
   int buffer_size_;
@@ -170,6 +182,8 @@ class StreamHostPort final : public HostPortIo {
   // Otherwise only whole writes show that the host reads, so each frame gets a write of its own.
   bool is_peer_visible_ = false;
   bool is_output_blocked_ = false;
+  // The SO_SNDBUF of the newest connection, or 0 before ReserveMessages has read it.
+  size_t send_buffer_size_ = 0;
   // The running WriteFrames has taken the socket's ECONNRESET.
   bool is_reset_ = false;
   // Since the last PollReadProgress, a client has read a packet, or closed with nothing unread.

@@ -101,11 +101,15 @@ void HostConnection::ReadFrames(TimePoint now, MutableBytes buffer) {
   }
 }
 
-size_t HostConnection::Output::Send(Bytes frames) {
-  // After an error the frames wait, and ReadFrames notices the end of the main connection.
+size_t HostConnection::Output::Send(Bytes frames, bool is_main) {
   const ssize_t size =
       send(socket.get(), frames.data() + written_size, frames.size() - written_size, MSG_NOSIGNAL);
   if (size > 0) written_size += size;
+  // The frames wait for the next connection. ReadFrames notices the end of the main one.
+  if (size < 0 && errno != EAGAIN && !is_main) {
+    socket = {};
+    written_size = 0;
+  }
   size_t complete_size = written_size == frames.size() ? written_size : 0;
   while (const size_t record_size =
              GetRecordSize(frames.first(written_size).subspan(complete_size))) {
@@ -135,7 +139,7 @@ void HostConnection::RetryUnsentFrames() {
 size_t HostConnection::Send(TrafficClass index, Bytes frames) {
   Output& output = outputs_[index];
   if (!output.socket.is_open()) output.socket = Connect(index);
-  return output.socket.is_open() ? output.Send(frames) : 0;
+  return output.socket.is_open() ? output.Send(frames, /*is_main=*/index == kDefaultClass) : 0;
 }
 
 void HostConnection::WriteFrames(TimePoint now, MutableBytes buffer) {

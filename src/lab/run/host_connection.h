@@ -39,7 +39,8 @@ class HostConnection {
   struct Output {
     // Writes `frames` from written_size on. Returns the size of the frames that are now completely
     // written, and leaves the written part of the next one in written_size.
-    size_t Send(Bytes frames);
+    // An error closes the socket, unless `is_main`.
+    size_t Send(Bytes frames, bool is_main);
 
     FileDescriptor socket;
     // Frames that the socket refused. A new connection gets them from their start.

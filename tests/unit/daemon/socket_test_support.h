@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <string>
+#include <thread>
 
 #include "daemon/holder/holder_client.h"
 #include "daemon/io/class_connection.h"
@@ -75,6 +76,15 @@ inline std::string ReceiveWaitingText(const FileDescriptor& client) {
 inline std::string EncodeFrame(const std::string& frame) {
   const uint32_t length = htonl(frame.size());
   return std::string(reinterpret_cast<const char*>(&length), sizeof(length)) + frame;
+}
+
+// The result is not open without CAP_SYS_ADMIN.
+inline FileDescriptor ConnectFromNewNamespace(const std::string& path) {
+  FileDescriptor client;
+  std::thread([&] {
+    if (unshare(CLONE_NEWNET) == 0) client = ConnectClient(path);
+  }).join();
+  return client;
 }
 
 }  // namespace suvi

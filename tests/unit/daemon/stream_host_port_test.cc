@@ -1,7 +1,6 @@
 #include "daemon/io/stream_host_port.h"
 
 #include <gmock/gmock.h>
-#include <sched.h>
 #include <sys/ioctl.h>
 
 #include <numeric>
@@ -228,10 +227,7 @@ TEST_F(StreamHostPortTest, ReadsOldConnectionsFirstAndWritesToTheNewest) {
 }
 
 TEST_F(StreamHostPortTest, SeesEachFrameThatAClientInAnotherNetworkNamespaceReads) {
-  FileDescriptor client;
-  std::thread([&] {
-    if (unshare(CLONE_NEWNET) == 0) client = ConnectClient(path);
-  }).join();
+  const FileDescriptor client = ConnectFromNewNamespace(path);
   if (!client.is_open()) GTEST_SKIP() << "a network namespace needs CAP_SYS_ADMIN";
   BeginBatch(false);
   std::vector<std::string> frames = MakeEncodedFrames();
@@ -247,6 +243,51 @@ TEST_F(StreamHostPortTest, SeesEachFrameThatAClientInAnotherNetworkNamespaceRead
     EXPECT_EQ(received, frame);
     EXPECT_TRUE(poll_progress());
   }
+}
+
+TEST_F(StreamHostPortTest, SeesEachFrameOfARunThatAClientInAnotherNetworkNamespaceReads) {
+  const FileDescriptor client = ConnectFromNewNamespace(path);
+  if (!client.is_open()) GTEST_SKIP() << "a network namespace needs CAP_SYS_ADMIN";
+  BeginBatch(false);
+  constexpr size_t kPacketCount = 20;
+  std::vector<std::string> runs;
+  for (size_t index = 0; index < 200; ++index) {
+    const Frame run = BuildPrefixedPacketRun(index * kPacketCount, kPacketCount);
+    runs.emplace_back(run.begin(), run.end());
+  }
+  const size_t run_count = WriteFrames(runs);
+  ASSERT_THAT(run_count, testing::AllOf(testing::Gt(0), testing::Lt(runs.size())));
+  EXPECT_FALSE(BeginBatch(false));
+
+  TimePoint now;
+  const auto poll_progress = [&] { return port.PollReadProgress(now += std::chrono::seconds(1)); };
+  poll_progress();
+  for (size_t id = 0; id < run_count * kPacketCount; ++id) {
+    const Frame expected = BuildPrefixedPacketRun(id, 1);
+    Frame received(expected.size());
+    ASSERT_FALSE(poll_progress());
+    ASSERT_EQ(recv(client.get(), received.data(), received.size(), 0), received.size());
+    ASSERT_EQ(received, expected);
+    ASSERT_TRUE(poll_progress()) << id;
+  }
+  EXPECT_EQ(ReceiveWaitingText(client), "");
+}
+
+TEST_F(StreamHostPortTest, ClassConnectionWaitsUntilItsFileCanBeCreated) {
+  const std::filesystem::path file = storage.Get().SelectStreamClass(kBulkClass).input_path;
+  std::filesystem::create_directory(file);
+  SendText(ConnectClient(path, kBulkClass), EncodeFrame("bulk"));
+  SendText(ConnectClient(path), EncodeFrame("main"));
+  EXPECT_THAT(ReadUntilIdle(), ElementsAre("main"));
+  EXPECT_TRUE(port.IsInUse());
+
+  StreamHostPort successor(path, 0, kHoldTimeout, storage.Get(), port.ExportState());
+  successor.BeginBatch({});
+  EXPECT_EQ(successor.ReadFrame(kAllClasses), std::nullopt);
+  std::filesystem::remove(file);
+  successor.BeginBatch(TimePoint(std::chrono::seconds(1)));
+  const Bytes frame = successor.ReadFrame(kAllClasses).value();
+  EXPECT_EQ(std::string(frame.begin(), frame.end()), "bulk");
 }
 
 TEST_F(StreamHostPortTest, SeesReadsSeveralTimesInAShortHoldTimeout) {
