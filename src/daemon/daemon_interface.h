@@ -118,6 +118,10 @@ inline std::string GetPermitFileName(const std::string& switch_name) {
 inline std::string GetInputFileName(const std::string& switch_name, size_t port) {
   return switch_name + "." + std::to_string(port) + ".input";
 }
+// See KeptFrames.
+inline std::filesystem::path GetKeptFramesPath(std::filesystem::path input_path) {
+  return input_path.replace_extension(".output");
+}
 // For the input of a stream port's connections with `traffic_class`.
 inline std::filesystem::path GetClassInputPath(std::filesystem::path input_path,
                                                TrafficClass traffic_class) {
@@ -136,6 +140,7 @@ inline void RemoveCustodyFile(const std::filesystem::path& run_directory,
                               const std::string& switch_name) {
   std::filesystem::remove(run_directory / GetCustodyFileName(switch_name));
   for (size_t port = 0; port < kMaxHostsPerRack; ++port) {
+    std::filesystem::remove(GetKeptFramesPath(run_directory / GetInputFileName(switch_name, port)));
     for (TrafficClass traffic_class = 0; traffic_class < kTrafficClassCount; ++traffic_class) {
       std::filesystem::remove(
           GetClassInputPath(run_directory / GetInputFileName(switch_name, port), traffic_class));

@@ -126,6 +126,11 @@ bool FrameCoalescer::WriteStoredRun(size_t index, const Writer& write) {
   ProcessCommits& commits = storage_.commits;
   Counter& write_count = storage_.port_commits().tap_write_count;
   TapRunCommit run = commits.tap_run.Get();
+  // The previous process was killed after it had stored the rest of this run.
+  if (has_kept_frames()) {
+    kept_frames_.frames().clear();
+    kept_frames_.Store();
+  }
   const size_t size = kLengthPrefixSize + LoadInteger<uint32_t>(commits.read_buffer.data());
   std::array<iovec, kMaxRunPacketCount> frames;
   for (size_t frame_index = 0; frame_index < run.frame_count; ++frame_index) {
@@ -147,34 +152,41 @@ bool FrameCoalescer::WriteStoredRun(size_t index, const Writer& write) {
       break;
     }
   }
-  if (index > 0) {
+  if (index > 0 && index < run.frame_count) {
     storage_.counters.unread.Add(run.frame_count - index);
     for (size_t rest_index = index; rest_index < run.frame_count; ++rest_index) {
       const Bytes frame = GetFrame(rest_index);
-      kept_frames_.emplace_back(frame.begin(), frame.end());
+      kept_frames_.frames().emplace_back(frame.begin(), frame.end());
     }
+    kept_frames_.Store();
   }
   frames_ = outer_frames;
   return index > 0;
 }
 
 void FrameCoalescer::WriteKeptFrames(const Writer& write) {
-  for (const VirtioHeader header{}; has_kept_frames(); kept_frames_.pop_front()) {
-    const std::vector<uint8_t>& frame = kept_frames_.front();
+  if (!has_kept_frames()) return;
+  kept_frames_.RemoveWrittenFrames();
+  for (const VirtioHeader header{}; has_kept_frames(); kept_frames_.frames().pop_front()) {
+    const std::vector<uint8_t>& frame = kept_frames_.frames().front();
     const std::array pieces = {MakePiece(&header, sizeof(header)),
                                MakePiece(frame.data(), frame.size())};
     if (!write(pieces)) return;
     storage_.port_commits().tap_write_count.Add();
   }
+  kept_frames_.Store();
 }
 
 void FrameCoalescer::ReaddressKeptFrames(const MacAddress& old_address,
                                          const MacAddress& new_address) {
-  for (std::vector<uint8_t>& frame : kept_frames_) {
+  if (!has_kept_frames()) return;
+  kept_frames_.RemoveWrittenFrames();
+  for (std::vector<uint8_t>& frame : kept_frames_.frames()) {
     if (std::equal(old_address.begin(), old_address.end(), frame.begin())) {
       std::ranges::copy(new_address, frame.begin());
     }
   }
+  kept_frames_.Store();
 }
 
 bool FrameCoalescer::HasInterruptedWrite() const {

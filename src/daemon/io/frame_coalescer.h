@@ -2,11 +2,11 @@
 
 #include <sys/uio.h>
 
-#include <deque>
 #include <functional>
 
 #include "core/config/address_plan.h"
 #include "core/wire/stream_run.h"
+#include "daemon/io/kept_frames.h"
 #include "daemon/io/offload_headers.h"
 #include "daemon/io/port_storage.h"
 
@@ -17,7 +17,7 @@ namespace suvi {
 // checksums are correct, because the kernel trusts the result. A TCP run is always in one write. It
 // never waits for a frame, and writes in order, so that the frames after a failed write stay with
 // the caller. The rest of a packet run outlives the process. If the device refuses it, it is kept
-// only in memory until the device takes frames again, and so counts as unread.
+// until the device takes frames again. That may never happen, so it counts as unread.
 class FrameCoalescer {
  public:
   // Writes a VirtioHeader and one frame, from the pieces. Returns false if it could not.
@@ -71,7 +71,7 @@ class FrameCoalescer {
 
   PortStorage storage_;
   std::span<const iovec> frames_;
-  std::deque<std::vector<uint8_t>> kept_frames_;
+  KeptFrames kept_frames_{storage_};
   // The next call then joins nothing, because a kernel may refuse a GSO header every time.
   bool has_join_failed_ = false;
 };

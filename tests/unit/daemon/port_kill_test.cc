@@ -42,9 +42,10 @@ class PortKillTest : public testing::Test {
   }
 
   // Connects client_ to a new port, and returns what the holders would keep of that.
-  HostIoState Connect() {
+  HostIoState Connect(FileDescriptor (*connect_client)(const std::string&) = nullptr) {
     StreamHostPort port(socket_path_, 0, std::chrono::seconds(5), storage_);
-    client_ = ConnectClient(socket_path_);
+    client_ =
+        connect_client != nullptr ? connect_client(socket_path_) : ConnectClient(socket_path_);
     PollSet poll_set;
     port.AddToPoll(poll_set, /*readable_classes=*/0);
     poll_set.Wait(Duration::zero());
@@ -238,6 +239,35 @@ TEST_F(PortKillTest, WriteProgressEqualsWhatTheClientReceives) {
     EXPECT_EQ(received_size + ReceiveWaitingText(client_).size(),
               (commit_count.Get() >> 32) * frame.size() + written_size);
     EXPECT_EQ(written_size % frame.size(), 0);
+  }
+}
+
+TEST_F(PortKillTest, SuccessorFinishesARunForAClientInAnotherNetworkNamespace) {
+  constexpr size_t kPacketCount = 20;
+  Frame run = BuildPrefixedPacketRun(0, kPacketCount);
+  const size_t run_size = kPacketCount * BuildPrefixedPacketRun(0, 1).size();
+  const std::vector frames(3, iovec{run.data(), run.size()});
+  Counter& commit_count = storage_.counters.commits.count;
+  for (int kill_index = 0; kill_index < kKillCount && !HasFailure(); ++kill_index) {
+    HostIoState state = Connect(ConnectFromNewNamespace);
+    if (!client_.is_open()) GTEST_SKIP() << "a network namespace needs CAP_SYS_ADMIN";
+    commit_count.Set(static_cast<uint32_t>(commit_count.Get() + 1));
+    size_t received_size = 0;
+    RunAndKill(
+        [&] {
+          StreamHostPort port(socket_path_, 0, std::chrono::seconds(5), storage_, std::move(state));
+          while (true) commit_count.Add((port.WriteFrames(frames) << 32) + 1);
+        },
+        [&] { return received_size; },
+        [&] { received_size += ReceiveWaitingText(client_).size(); });
+    const StreamHostPort successor(socket_path_, 0, std::chrono::seconds(5), storage_,
+                                   std::move(state));
+    const WriteProgress progress = storage_.commits.GetWriteProgress();
+    const size_t written_size =
+        progress.commit_count == commit_count.Get() ? progress.written_size : 0;
+    EXPECT_EQ(received_size + ReceiveWaitingText(client_).size(),
+              (commit_count.Get() >> 32) * run_size + written_size);
+    EXPECT_EQ(written_size % run_size, 0);
   }
 }
 
@@ -521,14 +551,35 @@ TEST_F(PortKillTest, RestOfARunThatATapDeviceRefusesPrecedesItsLaterFrames) {
                                         kEthernetHeaderSize + kIpv4IdOffset));
     return true;
   };
+  for (const bool restarts : {false, true}) {
+    ids.clear();
+    storage_.port_commits().tap_write_count.Set(0);
+    std::optional<FrameCoalescer> output;
+    const auto write_frames = [&](size_t frame_count, size_t new_max_count) {
+      max_count = new_max_count;
+      if (restarts || !output) output.emplace(storage_);
+      return output->WriteFrames(std::span(frames).last(frame_count), write);
+    };
+    EXPECT_EQ(write_frames(2, 2), 1);
+    EXPECT_EQ(write_frames(1, 4), 0);
+    EXPECT_EQ(write_frames(1, SIZE_MAX), 1);
+    EXPECT_EQ(ids, std::vector<uint16_t>({0, 1, 2, 3, 4, 5, 6}));
+    EXPECT_EQ(storage_.port_commits().tap_write_count.Get(), ids.size());
+  }
+}
+
+TEST_F(PortKillTest, RestOfARunIsNotWrittenToAnotherTapDevice) {
+  Frame run = BuildPrefixedPacketRun(0, 5);
+  const iovec frame{run.data(), run.size()};
+  int write_count = 0;
+  FrameCoalescer(storage_).WriteFrames({&frame, 1},
+                                       [&](auto /*pieces*/) { return write_count++ < 2; });
+  storage_.port_commits().tap_loss.Set({.device_id = 1});
   FrameCoalescer output(storage_);
-  EXPECT_EQ(output.WriteFrames(frames, write), 1);
-  max_count = 4;
-  EXPECT_EQ(output.WriteFrames(std::span(frames).last(1), write), 0);
-  max_count = SIZE_MAX;
-  EXPECT_EQ(output.WriteFrames(std::span(frames).last(1), write), 1);
-  EXPECT_EQ(ids, std::vector<uint16_t>({0, 1, 2, 3, 4, 5, 6}));
-  EXPECT_EQ(storage_.port_commits().tap_write_count.Get(), ids.size());
+  ASSERT_TRUE(output.has_kept_frames());
+  output.WriteKeptFrames([&](auto /*pieces*/) { return ++write_count > 0; });
+  EXPECT_EQ(write_count, 3);
+  EXPECT_FALSE(FrameCoalescer(storage_).has_kept_frames());
 }
 
 TEST_F(PortKillTest, StreamPortReturnsEachPacketOfItsRunsOnce) {
