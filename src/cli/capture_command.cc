@@ -116,7 +116,7 @@ class CaptureCommand : public FabricCommand {
     writer.Flush();
     fmt::print(stderr, "{} packets captured, {}{} {} missed\n", packet_count,
                is_complete ? "" : "at least ", client.missed_count(),
-               point.is_host_port ? "frames" : "records");
+               point.is_host_port ? "frames" : "packets");
     if (!is_open) throw OperationError("the switch ended the capture");
   }
 

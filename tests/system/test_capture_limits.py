@@ -1,7 +1,9 @@
 """`suvi capture` at its limits: the number of captures, and the backlog of each."""
 
+import concurrent.futures
 import contextlib
 import re
+import struct
 import subprocess
 from collections.abc import Callable, Iterator
 
@@ -11,9 +13,9 @@ from harness import TIMEOUT_S, Fabric, wait_until
 
 
 @contextlib.contextmanager
-def start_capture(fabric: Fabric) -> Iterator[subprocess.Popen[str]]:
-    """Captures host 0 into a pipe."""
-    with fabric.spawn("capture", 0, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+def start_capture(fabric: Fabric, target: str = "0") -> Iterator[subprocess.Popen[str]]:
+    """Captures `target` into a pipe."""
+    with fabric.spawn("capture", target, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                       encoding="latin-1") as process:
         try:
             assert "capturing" in process.stderr.readline()
@@ -51,3 +53,21 @@ def test_slow_reader_gets_or_is_told_of_every_frame(start_fabric: Callable[..., 
         summary = capture.communicate(timeout=TIMEOUT_S)[1]
     captured_count, missed_count = map(int, re.findall(r"\d+", summary))
     assert missed_count > 0 and captured_count + missed_count == frame_count
+
+
+def test_slow_reader_of_a_link_gets_or_is_told_of_every_packet(
+        start_fabric: Callable[..., Fabric]) -> None:
+    packet_count = 15000
+    fabric = start_fabric(pods=1, aggs_per_pod=1, link_rate="10Gbit")
+    sender, receiver = fabric.connect_host(0), fabric.connect_host(2)
+    frame = sender.build_udp_frame(receiver.ip, bytes(1400))
+    with (start_capture(fabric, "tor-0-0:agg-0-0") as capture,
+          concurrent.futures.ThreadPoolExecutor(1) as pool):
+        pool.submit(sender.socket.sendall, (struct.pack("!I", len(frame)) + frame) * packet_count)
+        for _ in range(packet_count):
+            receiver.receive_udp()
+        capture.terminate()
+        summary = capture.communicate(timeout=TIMEOUT_S)[1]
+    captured_count, missed_count = map(int, re.findall(r"\d+", summary))
+    # The link also carries each copy that is sent again.
+    assert missed_count > 0 and captured_count + missed_count >= packet_count

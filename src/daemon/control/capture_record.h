@@ -16,7 +16,7 @@ struct CapturePoint {
 // frame on a host port, or a record of core/wire/record.h on a link.
 struct CaptureRecordHeader {
   int64_t unix_time_ns;
-  // Records left out since the previous one, because the client read too slowly.
+  // Frames or packets left out since the previous record, because the client read too slowly.
   uint64_t missed_count;
   uint32_t size;
   // Nonzero if the switch sent the record.

@@ -9,6 +9,7 @@
 #include "base/system_time.h"
 #include "core/wire/record.h"
 #include "daemon/control/capture_record.h"
+#include "daemon/control/captured_data.h"
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {
@@ -172,12 +173,19 @@ void ControlServer::DeliverQueryRecord(uint32_t client_id, Bytes record) {
   }
 }
 
+// A link's record is one piece.
+static size_t CountLinkPackets(std::span<const iovec> pieces) {
+  const std::optional<DataRecord> data =
+      ParseCapturedData({static_cast<const uint8_t*>(pieces[0].iov_base), pieces[0].iov_len});
+  return data ? data->header.packet_count : 0;
+}
+
 void ControlServer::CaptureRecord(CapturePoint point, bool is_outgoing,
                                   std::span<const iovec> pieces) {
   for (ControlConnection& connection : connections_) {
     if (connection.capture_point_ != point) continue;
     if (connection.output_.size() >= kMaxCaptureBacklogSize) {
-      ++connection.missed_record_count_;
+      connection.missed_record_count_ += point.is_host_port ? 1 : CountLinkPackets(pieces);
       continue;
     }
     CaptureRecordHeader header{.unix_time_ns = GetUnixTime().count(),

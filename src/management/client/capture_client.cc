@@ -5,7 +5,7 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
-#include "core/wire/data_record.h"
+#include "daemon/control/captured_data.h"
 #include "daemon/io/frame_segmenter.h"
 #include "daemon/io/poll_set.h"
 
@@ -17,15 +17,8 @@ constexpr size_t kInputCapacity = 1 << 20;
 
 template <typename Visitor>
 void ForEachIpPacket(Bytes record, Visitor visit) {
-  const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);
-  if (!routed || !routed->is_data()) return;
-  const std::optional<DataRecord> data = ParseDataRecord(*routed);
-  if (!data || data->ip_packet.empty()) return;
-  // A part of a packet run is a packet, and that of a TCP run is none.
-  if (data->header.part) {
-    const std::optional<IpPacket> packet = IpPacket::Parse(data->ip_packet);
-    if (!packet || packet->bytes().size() != data->ip_packet.size()) return;
-  }
+  const std::optional<DataRecord> data = ParseCapturedData(record);
+  if (!data) return;
   std::vector<uint8_t> frame(kEthernetHeaderSize + data->ip_packet.size());
   StoreInteger<uint16_t>(&frame[kEthernetHeaderSize - sizeof kIpv4EtherType],
                          GetEtherType(data->ip_packet.data()));
