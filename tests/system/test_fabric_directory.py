@@ -210,12 +210,16 @@ def test_up_maps_no_file_on_an_overlay_of_btrfs(run_in_container: Shell, inode_c
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
-def test_up_maps_no_file_on_an_overlay_of_zfs(run_in_container: Shell) -> None:
-    # ZFS reports blocks of its record size, and a free inode for each 512 free bytes.
-    status = struct.pack("7q", 0x794C7630, 131072, 8192, 8192, 8192, 2097158, 2097152)
+@pytest.mark.parametrize("record_size", [4096, 131072])
+def test_up_maps_no_file_on_an_overlay_of_zfs(run_in_container: Shell, record_size: int) -> None:
+    # ZFS has a free inode for each 512 free bytes, and its fallocate allocates nothing.
+    # An f_bavail of 0 makes /dev/shm too small.
+    status = struct.pack("7q", 0x794C7630, record_size, 8192, 8192, 0, 16 * record_size + 6,
+                         16 * record_size)
     output = run_in_container(
-        "strace --env=ASAN_OPTIONS=detect_leaks=0 --trace=statfs --trace-path=/tmp "
-        f"--inject=statfs:poke_exit=@arg2={status.hex()} suvi $UP 2>&1 || true")
+        "strace --env=ASAN_OPTIONS=detect_leaks=0 --trace=statfs,fallocate --status=none "
+        f"--inject=statfs:poke_exit=@arg2={status.hex()} "
+        "--inject=fallocate:retval=0 suvi $UP 2>&1 || true")
     assert "copy-on-write" in output
 
 

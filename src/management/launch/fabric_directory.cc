@@ -148,17 +148,23 @@ void CreatePrivateDirectory(const fs::path& directory) {
 }
 
 // An overlay reports the figures of its upper file system. The copy-on-write ones have no inode
-// table: Btrfs reports no inodes, and ZFS and bcachefs derive the free ones from the free space.
+// table: Btrfs reports no inodes, and bcachefs derives the free ones from the free space.
 bool HasCopyOnWriteStatistics(const struct statfs& status) {
-  constexpr uint64_t kZfsInodeSize = 512;
   constexpr uint64_t kBcachefsInodeSize = 64;
-  // A nearly full XFS can have the ratio of ZFS, but not its blocks, which are whole records.
-  constexpr int64_t kXfsBlockSize = 4096;
-  const auto has_inode_size = [&](uint64_t size) {
-    return status.f_bfree > 0 && status.f_ffree * size / status.f_bsize == status.f_bfree;
-  };
-  return status.f_files == 0 || has_inode_size(kBcachefsInodeSize) ||
-         (status.f_bsize > kXfsBlockSize && has_inode_size(kZfsInodeSize));
+  return status.f_files == 0 ||
+         (status.f_bfree > 0 &&
+          status.f_ffree * kBcachefsInodeSize / status.f_bsize == status.f_bfree);
+}
+
+// ZFS, at any record size and under any quota, reports success and leaves the file sparse.
+bool IgnoresPreallocation(const char* directory) {
+  constexpr off_t kSize = 1 << 20;
+  std::string path = fs::path(directory) / "suvi-probe-XXXXXX";
+  const FileDescriptor file(mkostemp(path.data(), O_CLOEXEC));
+  if (file.is_open()) unlink(path.c_str());
+  struct stat status = {};
+  return fallocate(file.get(), 0, 0, kSize) == 0 && fstat(file.get(), &status) == 0 &&
+         status.st_blocks * S_BLKSIZE < kSize;
 }
 
 // There, each overwrite of a mapped page needs free space, and raises SIGBUS without it. On Btrfs,
@@ -169,7 +175,9 @@ bool IsCopyOnWrite(const char* path) {
   struct statfs status = {};
   statfs(path, &status);
   const auto type = static_cast<uint32_t>(status.f_type);
-  if (type == OVERLAYFS_SUPER_MAGIC) return HasCopyOnWriteStatistics(status);
+  if (type == OVERLAYFS_SUPER_MAGIC) {
+    return HasCopyOnWriteStatistics(status) || IgnoresPreallocation(path);
+  }
   return type == BTRFS_SUPER_MAGIC || type == kZfsMagic || type == kBcachefsMagic;
 }
 
