@@ -1,5 +1,6 @@
 """A traffic host replaces a class connection that has closed beside its main one."""
 
+import contextlib
 import ctypes
 import os
 import socket
@@ -20,7 +21,7 @@ second,3,0,2,1000,CS1
 
 
 def shut_down_bulk_connections(pid: int) -> int:
-    """Returns the number of such connections that the process has."""
+    """Returns the number of such connections that the ToR `pid` has."""
     count = 0
     with open(os.pidfd_open(pid), "rb") as process:
         for path in Path(f"/proc/{pid}/fd").iterdir():
@@ -31,9 +32,9 @@ def shut_down_bulk_connections(pid: int) -> int:
             if not stat.S_ISSOCK(os.fstat(descriptor).st_mode):
                 os.close(descriptor)
                 continue
-            with socket.socket(fileno=descriptor) as connection:
-                if "suvi-class=bulk" in str(connection.getsockname()):
-                    connection.shutdown(socket.SHUT_WR)
+            with socket.socket(fileno=descriptor) as connection, contextlib.suppress(OSError):
+                if "suvi-class=bulk" in str(connection.getpeername()):
+                    connection.shutdown(socket.SHUT_RD)
                     count += 1
     return count
 
@@ -42,9 +43,10 @@ def shut_down_bulk_connections(pid: int) -> int:
 def test_run_goes_on_after_a_class_connection_closes(start_fabric: Callable[..., Fabric]) -> None:
     fabric = start_fabric(pods=1, aggs_per_pod=1)
     flow_path = write_file(fabric, "input.csv", FLOWS)
+    tor_pid = fabric.get_switch("tor-0-0")["pid"]
     with fabric.spawn("run", "--flows", flow_path, "--output-dir", fabric.directory) as run:
         try:
-            wait_until(lambda: run.poll() is not None or shut_down_bulk_connections(run.pid))
+            wait_until(lambda: shut_down_bulk_connections(tor_pid))
             run.wait(TIMEOUT_S)
         finally:
             run.kill()
