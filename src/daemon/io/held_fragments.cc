@@ -10,6 +10,7 @@ namespace {
 // That many threads can each be in a largest datagram.
 constexpr size_t kMaxFlowCount = 64;
 constexpr size_t kMaxFragmentCount = 45 * kMaxFlowCount;
+constexpr Duration kBlockedHostTimeout = 10 * kFragmentTimeout;
 
 }  // namespace
 
@@ -36,6 +37,7 @@ HeldFragments::Fragments HeldFragments::Add(Fragment fragment, IpPacket packet,
   ++fragment_count_;
   std::vector<uint32_t>& ids = flow->incomplete_ids;
   if (begins_datagram) ids.push_back(packet.datagram_id());
+  flow->datagram_count += begins_datagram ? 1 : 0;
   const auto id = std::ranges::find(ids, packet.datagram_id());
   if (id == ids.end() || flows_.size() > kMaxFlowCount || fragment_count_ > kMaxFragmentCount) {
     return ReleaseDestination(destination);
@@ -53,11 +55,16 @@ HeldFragments::Fragments HeldFragments::ReleaseBefore(const FlowKey& key) {
   return flow == flows_.end() ? Fragments() : ReleaseDestination(flow->destination);
 }
 
-HeldFragments::Fragments HeldFragments::Expire(size_t queue_index, TimePoint now) {
+HeldFragments::Fragments HeldFragments::Expire(size_t queue_index, TimePoint now,
+                                               bool has_backlog) {
+  if (has_backlog) backlog_time_ = now;
+  const bool may_host_be_blocked = backlog_time_ > now - kFragmentTimeout;
   // A flow's later datagrams must not prolong the wait for an earlier one.
   const auto flow = std::ranges::find_if(flows_, [&](const Flow& other) {
+    const Duration timeout =
+        may_host_be_blocked && other.datagram_count == 1 ? kBlockedHostTimeout : kFragmentTimeout;
     return other.fragments.back().slot->queue_index == queue_index &&
-           other.fragments.front().slot->push_time <= now - kFragmentTimeout;
+           other.fragments.front().slot->push_time <= now - timeout;
   });
   return flow == flows_.end() ? Fragments() : ReleaseDestination(flow->destination);
 }

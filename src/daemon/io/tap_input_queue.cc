@@ -57,6 +57,12 @@ void TapInputQueue::RecoverSlot(Slot* slot) {
     key.source_port = slot->source_port;
     key.destination_port = slot->destination_port;
     open_datagrams_.Reopen(*packet, key, slot->queue_index, get_destination_(key), slot->push_time);
+    // Its first fragment has left. The datagrams that are held here were queued behind it, and
+    // releasing them in the order of reading would put them within it.
+    if (!held_fragments_.HasFlow(key) && (!HasPorts(key.protocol) || key != RemovePorts(key))) {
+      MatchFragment(*packet, slot->queue_index, slot->push_time);
+      return AppendFragments({{key, slot}});
+    }
   }
   AddFragment(slot, *packet, MatchFragment(*packet, slot->queue_index, slot->push_time));
 }
@@ -172,8 +178,10 @@ void TapInputQueue::AddFragment(Slot* slot, IpPacket packet, const OpenDatagrams
 }
 
 void TapInputQueue::ExpireDatagrams(size_t queue_index, TimePoint now) {
+  const bool has_backlog = !fragments_.empty() || GetYieldingQueues().any();
   open_datagrams_.Expire(queue_index, now);
-  if (!held_fragments_.empty()) AppendFragments(held_fragments_.Expire(queue_index, now));
+  if (!held_fragments_.empty())
+    AppendFragments(held_fragments_.Expire(queue_index, now, has_backlog));
 }
 
 void TapInputQueue::ReleaseHeldFragments() {

@@ -120,6 +120,58 @@ TEST_F(TapInputQueueTest, DatagramsOfClassesThatNewRulesHaveMergedDoNotInterleav
   EXPECT_THAT(dscp_values, ElementsAre(8, 34, 34));
 }
 
+// Three queues are read in turns, and the first one's datagram is the first to be complete.
+TEST_F(TapInputQueueTest, RecoveryPutsNoDatagramWithinOneThatHasBegunToLeave) {
+  constexpr uint16_t kFragmentCount = 40;
+  const auto create_queue = [&](TestStorage& storage) {
+    return std::make_unique<TapInputQueue>(
+        kLimits, [](const FlowKey&, TrafficClass) { return true; }, storage.Get(),
+        [](const FlowKey&) { return 0; });
+  };
+  TestStorage storage;
+  auto queue = create_queue(storage);
+  for (uint16_t index = 0; index < kFragmentCount; ++index) {
+    for (const uint16_t id : {1, 2, 3}) {
+      const auto field = static_cast<uint16_t>((index + 1 < kFragmentCount ? 0x2000 : 0) | index);
+      queue->Push({},
+                  BuildFrame({.port = id,
+                              .id = id,
+                              .payload_size = 8,
+                              .protocol = IPPROTO_UDP,
+                              .fragment_field = field}),
+                  now_, kFirstHashedQueue + id);
+    }
+  }
+  for (int count = 0; count < kFragmentCount; ++count, storage.CountFrame()) {
+    if (count + 1 == kFragmentCount) {
+      queue.reset();
+      queue = create_queue(storage);
+    }
+    EXPECT_EQ(ParseIpFrame(queue->Pop(now_).value()).value().datagram_id(), 1) << count;
+  }
+}
+
+// The host wrote the other queue's datagrams first, and they block it within the last one.
+TEST_F(TapInputQueueTest, DatagramOfAHostThatOtherQueuesBlockLeavesWhole) {
+  const auto push_fragment = [&](uint16_t id, bool is_last, size_t queue_index) {
+    queue_.Push({},
+                BuildFrame({.port = static_cast<uint16_t>(queue_index),
+                            .id = id,
+                            .payload_size = 8,
+                            .protocol = IPPROTO_UDP,
+                            .fragment_field = static_cast<uint16_t>(is_last ? 2 : 0x2000)}),
+                now_, queue_index);
+  };
+  push_fragment(1000, /*is_last=*/false, kFirstHashedQueue);
+  for (uint16_t id = 1; id <= 100; ++id, now_ += 10ms) {
+    for (const bool is_last : {false, true}) push_fragment(id, is_last, kFirstSharedQueue);
+    queue_.ExpireDatagrams(kFirstHashedQueue, now_);
+    ASSERT_THAT(PopIds(), ElementsAre(id, id));
+  }
+  push_fragment(1000, /*is_last=*/true, kFirstHashedQueue);
+  EXPECT_THAT(PopIds(), ElementsAre(1000, 1000));
+}
+
 // The datagrams are incomplete, so the queue holds none back.
 TEST_F(TapInputQueueTest, Ipv4FragmentsForOneHostKeepTheirOrderAndTheirClassesPauses) {
   ClassSet readable_classes = kAllClasses & ~GetClassBit(kBulkClass);
