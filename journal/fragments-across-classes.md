@@ -19,11 +19,21 @@ They have one cause. The gate had to know whether a fragment would still come, a
 This was the first remedy of 0.5.0, and had been dropped for two defects.
 
 **A stream port paused one connection within a datagram.** `ConnectionDatagrams` now lets other connections pass an open datagram by 8 fragments, and then makes them wait. The port knows what the egress did not: whether the rest is waiting to be read.
-So its timeout of 500 ms runs out only if the host has not sent the rest. Reading a paused connection to the end of its datagram was rejected: a host that interleaves its datagrams has no such end, and the buffer would have no bound.
+So its timeout of 500 ms runs out only if the host has not sent the rest. If the rest is the paused connection's next frame, the port takes it. It reads no further: a host that interleaves its datagrams never ends all of them, and the buffer would have no bound.
 A limit of 0 instead of 8 would let such a host stop its other connections. A TAP port already had such a rule for its queues, and now keeps one order for all classes, which replaces its table of unfinished datagrams.
 
-**Each change of class took a round trip.** See [class-changes.md](class-changes.md). A fragment of a higher class starts a change at once, since following bulk could take it to 2% of a link. One of a lower class follows upward for 128 fragments, while the higher class's buffer is under half full.
-**Wrong guess:** that the old limit of two full buffers would do in both directions. One control datagram would then let a bulk flood pause its host's control class.
+**Each change of class took a round trip.** See [class-changes.md](class-changes.md). While fragments wait, later ones follow them into a lower class, and never into a higher one.
+
+## Wrong guesses
+A model that tested the first version (a52ae605) found three.
+
+| Guess | Result | Remedy |
+|---|---|---|
+| Bulk fragments may follow a higher class for 128 fragments, while its buffer is under half full | The control buffer never fills, so a control datagram every 4 ms carried a bulk flood, and another host's training fell from 87 to 37 Mbit/s | No fragment takes a higher class. Training has 84 |
+| A datagram ends with its last fragment, and one timeout is a bound | A middle fragment that came late opened it again, and five such or incomplete datagrams a second chained their timeouts: another connection got 20 fragments a second | A datagram ends with its last byte. After a timeout, that connection gets none for 5 s |
+| A connection can wait for a paused one | Its whole packets for other racks waited 100 ms | The port takes the rest of the datagram despite the pause |
+
+One order also exposed [two faults of the TAP port](bugs/tap-port-spreads-datagram.md), which the gate had mostly hidden.
 
 ## Comparison
 Real processes and kernel receivers, with the testers' scripts. The gate's figures are the testers'.
@@ -38,7 +48,9 @@ Real processes and kernel receivers, with the testers' scripts. The gate's figur
 | Packets beyond `egress_buffer`, for each class | 1,024 more | None more |
 
 ## Cost
-- Fragments of two classes between the same two hosts share a rate, and a control fragment waits for the bulk fragments that its port took before it. Unfragmented packets of other flows, IPv6 and other hosts are unaffected.
+- Fragments of two classes between the same two hosts share a rate, and a control fragment waits for the bulk fragments that its port took before it: 1.06 s on average beside a bulk flood that had 5 Mbit/s, where the gate had 1 ms.
+  If the control fragments exceed that rate, they back up, and the host's whole control packets for that destination wait behind them: 0.22 s. IPv6 and other hosts are unaffected.
+  A design that keeps the priority would leave the bulk backlog inactive, and change the class between complete datagrams. It needs the same in the TAP port and in a recovery, and was not built.
 - The gate also saved a datagram that a host spread itself on one connection, if the other fragments were of another class. That is now lost, as on a wire.
 - The stored counters have a new layout, and requests no longer carry bits for fragments.
 

@@ -222,9 +222,10 @@ MUTANTS: dict[str, list[Edit]] = {
              "  if (active.arrival_count == 0"),
     ],
     "egress_never_drops": [
-        Edit(EGRESS, "    return discarded[DiscardReason::kEgressFull].Add(header.packet_count);",
+        Edit(EGRESS, "    return discard(DiscardReason::kEgressFull);",
              "    active.window.MarkReleased(header.sequence);\n"
-             "    return active.window.MarkResolved(header.sequence);"),
+             "    active.window.MarkResolved(header.sequence);\n"
+             "    return true;"),
     ],
     "sent_packets_are_given_up_oldest_first": [
         Edit(EXPIRY, "  GiveUpSentPackets(reason);",
@@ -372,7 +373,8 @@ MUTANTS: dict[str, list[Edit]] = {
              "    if (is_kept) host_ports_[port].RestoreConnection();\n", ""),
     ],
     "flow_waits_for_its_packets_in_another_class": [
-        Edit("core/transport/class_order.cc", "if (!must_wait) {", "if (true) {"),
+        Edit("core/transport/class_order.cc", "const bool must_wait = ",
+             "const bool must_wait = false && "),
     ],
     "class_waits_until_a_give_up_is_stored": [
         Edit(EXPIRY, "MarkUnsettled();", ""),

@@ -63,24 +63,22 @@ bool ClassOrder::HasConflict(const Packet& packet, Predicate predicate) {
          (packet.is_ipv4_fragment() && test(GetFragmentKey(packet)));
 }
 
-// Each change of class takes a round trip, so none begins while an earlier one waits. Fragments of
-// different flows meet here, and one of a higher class takes the others up instead of following.
+// Each change of class takes a round trip, so none begins while an earlier one waits. But the
+// fragments of different flows meet here, and must not take other hosts' part of a higher class.
 TrafficClass ClassOrder::ChooseClass(const Packet& packet) {
   Entry* flow = IsOrphan(packet) ? nullptr : FindEntry(GetFlowSetKey(packet));
-  Entry* fragments = packet.is_ipv4_fragment() ? FindEntry(GetFragmentKey(packet)) : nullptr;
-  Entry* entry = fragments != nullptr ? fragments : flow;
-  if (entry == nullptr) return packet.traffic_class;
-  uint32_t max_count = kMaxFollowerCount;
-  if (fragments != nullptr) {
-    max_count = entry->last_class < packet.traffic_class ? kMaxFragmentFollowerCount : 0;
-    // The flow's whole packets stay with its fragments.
-    if (flow != nullptr) flow->follower_count = 0;
+  if (packet.is_ipv4_fragment()) {
+    const Entry* fragments = FindEntry(GetFragmentKey(packet));
+    return fragments != nullptr && fragments->has_waiting_packets()
+               ? std::max(fragments->last_class, packet.traffic_class)
+               : packet.traffic_class;
   }
-  if (entry->last_class != packet.traffic_class &&
-      (entry->has_waiting_packets() || entry->follower_count++ < max_count)) {
-    return entry->last_class;
+  if (flow == nullptr) return packet.traffic_class;
+  if (flow->last_class != packet.traffic_class &&
+      (flow->has_waiting_packets() || flow->follower_count++ < kMaxFollowerCount)) {
+    return flow->last_class;
   }
-  entry->follower_count = 0;
+  flow->follower_count = 0;
   return packet.traffic_class;
 }
 

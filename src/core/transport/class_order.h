@@ -30,8 +30,6 @@ class ClassOrder {
   // A flow follows its predecessors' class for this many consecutive packets. So one that
   // alternates between classes never waits, and one that changes for good waits once.
   static constexpr uint32_t kMaxFollowerCount = 16;
-  // The same for IPv4 fragments and a higher class. It covers a largest datagram at any MTU.
-  static constexpr uint32_t kMaxFragmentFollowerCount = 128;
   // Of the packets that one batch adds to a new ClassOrder, or releases from one.
   static constexpr size_t kMaxBatchPacketCount = 8192;
 

@@ -11,8 +11,6 @@ constexpr uint32_t kChangesPerAck = 8;
 constexpr Duration kMaxLag = std::chrono::seconds(60);
 // Space in the delivery log is reserved for this many packets at a time.
 constexpr size_t kLogReserveCount = 64;
-// Longer than the intervals between the requests of a channel that waits.
-constexpr int kSilentChannelPeriods = 50;
 // The bytes in use while a channel or a port has few packets.
 constexpr size_t kActiveChannelFootprint = 4 * kCacheLineSize;
 

@@ -1,5 +1,7 @@
 #include "daemon/io/connection_datagrams.h"
 
+#include <netinet/ip.h>
+
 #include <algorithm>
 
 #include "core/wire/fragment.h"
@@ -11,6 +13,13 @@ namespace {
 // Linux's ipfrag_max_dist.
 constexpr size_t kReassemblyDistance = 64;
 constexpr size_t kMaxDatagramCount = kTrafficClassCount * kReassemblyDistance;
+// At most a tenth of the time is spent in waits that time out.
+constexpr Duration kIncompleteDuration = 10 * kFragmentTimeout;
+
+size_t GetOffset(IpPacket fragment) {
+  return size_t{8} *
+         (LoadInteger<uint16_t>(&fragment.bytes()[offsetof(iphdr, frag_off)]) & IP_OFFMASK);
+}
 
 }  // namespace
 
@@ -55,14 +64,25 @@ void ConnectionDatagrams::RecordFrame(TrafficClass connection, std::optional<IpP
   if (!fragment) return;
   const FragmentInfo info(*fragment);
   const auto datagram = FindDatagram(connection, info.datagram_hash);
-  const bool is_known = datagram != datagrams_.end();
-  const bool is_reversed = is_known ? datagram->is_reversed : info.is_last;
-  if (is_known) datagrams_.erase(datagram);
+  Datagram next{info.datagram_hash, destination, connection};
+  if (datagram != datagrams_.end()) {
+    next.taken_size = datagram->taken_size;
+    next.total_size = datagram->total_size;
+    datagrams_.erase(datagram);
+  }
   std::erase_if(datagrams_, [](const Datagram& other) {
     return other.own_fragment_count >= kReassemblyDistance;
   });
-  if (!(is_reversed ? info.is_first : info.is_last))
-    AddDatagram({info.datagram_hash, destination, connection, is_reversed, now});
+  next.time = now;
+  next.taken_size += fragment->payload().size();
+  if (info.is_last) next.total_size = GetOffset(*fragment) + fragment->payload().size();
+  if (next.taken_size < next.total_size) AddDatagram(next);
+}
+
+bool ConnectionDatagrams::IsContinuation(TrafficClass connection, IpPacket fragment) {
+  const auto datagram = FindDatagram(connection, FragmentInfo(fragment).datagram_hash);
+  return datagram != datagrams_.end() && !fragment.payload().empty() &&
+         datagram->taken_size < UINT16_MAX;
 }
 
 void ConnectionDatagrams::Reopen(TrafficClass connection, IpPacket fragment, size_t destination,
@@ -72,15 +92,21 @@ void ConnectionDatagrams::Reopen(TrafficClass connection, IpPacket fragment, siz
   AddDatagram({.hash = hash,
                .destination = destination,
                .connection = connection,
+               .taken_size = GetOffset(fragment),
                .time = now,
                .overtaking_count = kMaxOvertakingCount});
 }
 
 bool ConnectionDatagrams::Expire(TrafficClass connection, bool has_unread_frame, TimePoint now) {
-  return std::erase_if(datagrams_, [&](const Datagram& datagram) {
-           return datagram.connection == connection && now - datagram.time >= kFragmentTimeout &&
-                  (!has_unread_frame || datagram.frame_count >= kReassemblyDistance);
-         }) > 0;
+  TimePoint& end_time = incomplete_end_times_[connection];
+  const size_t count = std::erase_if(datagrams_, [&](const Datagram& datagram) {
+    if (datagram.connection != connection) return false;
+    if (now < end_time) return !has_unread_frame || datagram.frame_count > 0;
+    return now - datagram.time >= kFragmentTimeout &&
+           (!has_unread_frame || datagram.frame_count >= kReassemblyDistance);
+  });
+  if (count > 0) end_time = now + kIncompleteDuration;
+  return count > 0;
 }
 
 }  // namespace suvi

@@ -25,13 +25,16 @@ class ConnectionDatagrams {
   // `connection`. These waits form no cycle.
   [[nodiscard]] TrafficClass FindAwaitedConnection(TrafficClass connection, IpPacket fragment,
                                                    size_t destination) const;
+  // Whether `fragment` is of an open datagram of `connection`, and within its greatest size.
+  [[nodiscard]] bool IsContinuation(TrafficClass connection, IpPacket fragment);
   // For each frame that the port takes. `fragment` is empty unless that is an IPv4 fragment.
   void RecordFrame(TrafficClass connection, std::optional<IpPacket> fragment, size_t destination,
                    TimePoint now);
   // For an unread later fragment of a datagram that the port began before it had this object.
   void Reopen(TrafficClass connection, IpPacket fragment, size_t destination, TimePoint now);
   // Forgets the datagrams that `connection` has not continued within kFragmentTimeout, unless that
-  // may be because the port has not read it. Returns whether there were any.
+  // may be because the port has not read it. Returns whether there were any. So that such waits
+  // cannot follow each other, a connection that has lately left one incomplete gets no timeout.
   bool Expire(TrafficClass connection, bool has_unread_frame, TimePoint now);
 
  private:
@@ -39,8 +42,9 @@ class ConnectionDatagrams {
     uint64_t hash = 0;
     size_t destination = 0;
     TrafficClass connection = kDefaultClass;
-    // Its last fragment came first.
-    bool is_reversed = false;
+    // Payload bytes: those that the port has taken, and all, once it has taken the last fragment.
+    size_t taken_size = 0;
+    size_t total_size = SIZE_MAX;
     // Of its latest fragment.
     TimePoint time;
     // Since then: the connection's frames; its fragments for `destination`; and the others' ones.
@@ -54,6 +58,8 @@ class ConnectionDatagrams {
 
   // By the time of their latest fragment.
   std::vector<Datagram> datagrams_;
+  // Until then, the connection has lately left a datagram incomplete.
+  PerClass<TimePoint> incomplete_end_times_ = {};
 };
 
 }  // namespace suvi

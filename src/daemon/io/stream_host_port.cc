@@ -412,8 +412,9 @@ std::optional<Bytes> StreamHostPort::ReadFrame(ClassSet readable_classes) {
       ReadInput(selected);
       continue;
     }
-    if (inputs_.size() > 1 && !KeepFragmentOrder(selected)) continue;
-    const Bytes frame = TakeFrames(selected);
+    Input* input = inputs_.size() == 1 ? &selected : KeepFragmentOrder(selected);
+    if (input == nullptr) continue;
+    const Bytes frame = TakeFrames(*input);
     scheduler_.Charge(selected.traffic_class, frame.size(), waiting_classes,
                       classes_.minimum_shares);
     return frame;
@@ -469,28 +470,37 @@ void StreamHostPort::FindOpenDatagrams() {
   }
 }
 
-// A read of another input moves the frames of `input`, so the caller selects again after one.
-bool StreamHostPort::KeepFragmentOrder(Input& input) {
-  const std::optional<IpPacket> fragment = ParseIpv4Fragment(input.buffer.PeekFrame());
+StreamHostPort::Input* StreamHostPort::KeepFragmentOrder(Input& input) {
+  std::optional<IpPacket> fragment = ParseIpv4Fragment(input.buffer.PeekFrame());
   if (!datagrams_) {
     if (fragment) FindOpenDatagrams();
-    return !fragment;
+    return fragment ? nullptr : &input;
   }
-  const size_t destination = fragment ? get_destination_(GetFlowKey(*fragment)) : 0;
-  const TrafficClass awaited =
-      fragment ? datagrams_->FindAwaitedConnection(input.traffic_class, *fragment, destination)
-               : input.traffic_class;
-  if (awaited != input.traffic_class) {
-    Input& other = GetInput(awaited);
-    const bool has_unread_frame = FillInput(other) || other.GetUnreadSize() > 0;
-    input.is_yielding = !datagrams_->Expire(awaited, has_unread_frame, batch_time_);
-    return false;
+  const auto get_destination = [&] {
+    return fragment ? get_destination_(GetFlowKey(*fragment)) : 0;
+  };
+  const auto find_awaited = [&](const Input& reader) {
+    return &GetInput(
+        datagrams_->FindAwaitedConnection(reader.traffic_class, *fragment, get_destination()));
+  };
+  Input* source = fragment ? find_awaited(input) : &input;
+  if (source != &input) {
+    // A pause does not keep back the rest of a datagram that comes next, which has a bounded size.
+    const bool has_frame = FillInput(*source);
+    fragment = has_frame ? ParseIpv4Fragment(source->buffer.PeekFrame()) : std::nullopt;
+    if (!fragment || !datagrams_->IsContinuation(source->traffic_class, *fragment) ||
+        find_awaited(*source) != source) {
+      input.is_yielding = !datagrams_->Expire(
+          source->traffic_class, has_frame || source->GetUnreadSize() > 0, batch_time_);
+      return nullptr;
+    }
   }
-  datagrams_->RecordFrame(input.traffic_class, fragment, destination, batch_time_);
+  datagrams_->RecordFrame(source->traffic_class, fragment, get_destination(), batch_time_);
   if (fragment) {
     for (Input& other : inputs_) other.is_yielding = false;
   }
-  return true;
+  ActivateInput(*source);
+  return source;
 }
 
 void StreamHostPort::PeekFrames(TimePoint now, const std::function<void(Bytes)>& visit) {

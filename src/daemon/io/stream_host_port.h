@@ -121,8 +121,9 @@ class StreamHostPort final : public HostPortIo {
   void AddConnection(Input& input, FileDescriptor socket, uint64_t entry_id);
   void AcceptConnections(TimePoint now);
   void AcceptMainConnection(FileDescriptor socket, uint64_t entry_id);
-  // Returns false if the next frame of `input` must wait, and otherwise records it as taken.
-  bool KeepFragmentOrder(Input& input);
+  // Returns the input whose next frame must be taken for `input`, which is then active and has that
+  // frame recorded, or null if the caller must select again.
+  Input* KeepFragmentOrder(Input& input);
   void FindOpenDatagrams();
   // Reads the input if it has no frame, and returns whether it then has one.
   bool FillInput(Input& input);

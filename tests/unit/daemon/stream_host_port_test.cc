@@ -103,11 +103,11 @@ class TwoConnectionsTest : public StreamHostPortTest {
                             int end = kFragmentCount) {
     for (int index = begin; index < end; ++index) {
       const Frame frame = BuildFrame({.id = id,
-                                      .payload_size = 100,
+                                      .payload_size = 104,
                                       .type_of_service = static_cast<uint8_t>(dscp << 2),
                                       .protocol = IPPROTO_UDP,
                                       .fragment_field = static_cast<uint16_t>(
-                                          (index + 1 < kFragmentCount ? 0x2000 : 0) | index)});
+                                          (index + 1 < kFragmentCount ? 0x2000 : 0) | 13 * index)});
       ASSERT_TRUE(SendText(socket, EncodeFrame(std::string(frame.begin(), frame.end()))));
     }
   }
@@ -125,33 +125,47 @@ class TwoConnectionsTest : public StreamHostPortTest {
     for (std::optional<Bytes> frame; ids.size() < max_count && (frame = port.ReadFrame(classes));
          storage.CountFrame()) {
       ids.push_back(ParseIpFrame(*frame).value().datagram_id());
+      dscp_values_.push_back(ParseIpFrame(*frame).value().dscp());
     }
     port.FinishReading();
     return ids;
   }
 
+  // Of all frames that ReadIds has read.
+  std::vector<int> dscp_values_;
   const FileDescriptor client_ = ConnectClient(path);
   const FileDescriptor bulk_client_ = ConnectClient(path, kBulkClass);
 };
 
-TEST_F(TwoConnectionsTest, FewFragmentsPassADatagramOfAPausedConnection) {
+TEST_F(TwoConnectionsTest, PausedConnectionFinishesItsDatagramAndBeginsNoOther) {
   SendBulkFragments(0, kFragmentCount);
+  SendFragments(bulk_client_, 8, 100);
+  ASSERT_THAT(ReadIds(kAllClasses, {}, 1), ElementsAre(1));
+  SendOtherDatagrams();
+  const std::vector<uint16_t> ids = ReadIds(kAllButBulk);
+  ASSERT_EQ(ids.size(), 32);
+  EXPECT_EQ(ids[8], 1);
+  EXPECT_EQ(ids[17], 1);
+}
+
+TEST_F(TwoConnectionsTest, FewFragmentsPassAnInterleavedDatagramOfAPausedConnection) {
+  SendBulkFragments(0, 1);
+  SendFragments(bulk_client_, 8, 100);
+  SendBulkFragments(1, kFragmentCount);
   ASSERT_THAT(ReadIds(kAllClasses, {}, 1), ElementsAre(1));
   SendOtherDatagrams();
   EXPECT_EQ(ReadIds(kAllButBulk).size(), 8);
   EXPECT_FALSE(port.HasBufferedFrame(kAllButBulk));
   EXPECT_EQ(ReadIds(kAllButBulk, std::chrono::seconds(20)).size(), 0);
   const std::vector<uint16_t> ids = ReadIds(kAllClasses, std::chrono::seconds(20));
-  ASSERT_EQ(ids.size(), 24);
-  EXPECT_EQ(ids[0], 1);
-  EXPECT_EQ(std::ranges::count(std::span(ids).first(10), 1), 2);
+  ASSERT_EQ(ids.size(), 27);
+  EXPECT_THAT(std::span(ids).first(4), ElementsAre(100, 100, 100, 1));
 }
 
-TEST_F(TwoConnectionsTest, DatagramThatAnEarlierProcessBeganIsAwaited) {
+TEST_F(TwoConnectionsTest, DatagramThatAnEarlierProcessBeganIsContinuedFirst) {
   SendBulkFragments(1, kFragmentCount);
   SendOtherDatagrams();
-  EXPECT_EQ(ReadIds(kAllButBulk).size(), 0);
-  const std::vector<uint16_t> ids = ReadIds(kAllClasses);
+  const std::vector<uint16_t> ids = ReadIds(kAllButBulk);
   ASSERT_EQ(ids.size(), 32);
   EXPECT_EQ(ids[0], 1);
 }
@@ -164,12 +178,30 @@ TEST_F(TwoConnectionsTest, DatagramThatItsHostDoesNotContinueIsAwaitedUntilATime
   EXPECT_EQ(ReadIds(kAllClasses, std::chrono::milliseconds(500)).size(), 22);
 }
 
+TEST_F(TwoConnectionsTest, CompleteDatagramInAnyOrderIsNotAwaited) {
+  for (const int index : {0, 2, 1}) SendBulkFragments(index, index + 1);
+  ASSERT_EQ(ReadIds(kAllClasses).size(), kFragmentCount);
+  SendOtherDatagrams();
+  EXPECT_EQ(ReadIds(kAllClasses).size(), 30);
+}
+
+TEST_F(TwoConnectionsTest, WaitsForIncompleteDatagramsDoNotFollowEachOther) {
+  for (uint16_t round = 0; round < 60; ++round) {
+    const Duration time = round * std::chrono::milliseconds(200);
+    SendFragments(bulk_client_, 8, 100 + round, 0, 1);
+    ReadIds(kAllClasses, time);
+    SendOtherDatagrams();
+    ReadIds(kAllClasses, time);
+    EXPECT_EQ(port.GetMaxUnreadSize() > 0, round < 3) << round;
+  }
+}
+
 TEST_F(TwoConnectionsTest, DatagramsWithOneIdentificationDoNotInterleave) {
   SendBulkFragments(0, kFragmentCount);
   ASSERT_THAT(ReadIds(kAllClasses, {}, 1), ElementsAre(1));
   SendFragments(client_, 0, 1);
-  EXPECT_EQ(ReadIds(kAllButBulk).size(), 0);
-  EXPECT_EQ(ReadIds(kAllClasses).size(), 2 * kFragmentCount - 1);
+  ReadIds(kAllButBulk);
+  EXPECT_THAT(dscp_values_, ElementsAre(8, 8, 8, 0, 0, 0));
 }
 
 TEST_F(StreamHostPortTest, WritesRunsAsTheirPacketsFrames) {

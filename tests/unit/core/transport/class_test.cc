@@ -123,7 +123,7 @@ TEST_F(ClassTest, FragmentsShareNoClassAndNoWaitWithAnotherFlow) {
   EXPECT_EQ(std::ranges::count(classes_, kBulkClass), 6);
 }
 
-TEST_F(ClassTest, FragmentsStayInOrderWithTheirFlowAndReachTheirClass) {
+TEST_F(ClassTest, FragmentsStayInOrderWithTheirFlowAndKeepTheirClass) {
   constexpr int kFragmentCount = 3;
   constexpr int kDatagramCount = 17;
   SendDatagram(kBulkClass, 1, 1);
@@ -133,7 +133,7 @@ TEST_F(ClassTest, FragmentsStayInOrderWithTheirFlowAndReachTheirClass) {
   RunFor(10 * kStep, kBulkSet);
   RunFor(200 * kStep);
   ExpectAllInOrder();
-  EXPECT_EQ(std::ranges::count(classes_, kTrainingClass), kDatagramCount * kFragmentCount - 1);
+  EXPECT_EQ(std::ranges::count(classes_, kTrainingClass), kDatagramCount * kFragmentCount);
 }
 
 TEST_F(ClassTest, ChangeOfClassKeepsItsOrderAcrossARecovery) {

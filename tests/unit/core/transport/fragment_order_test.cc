@@ -1,5 +1,7 @@
 // A port's IPv4 fragments reach their host in the order of their acceptance, whatever their
 // classes. So the receiver reassembles every datagram that it would reassemble from a wire.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "core/transport/class_test_fixture.h"
@@ -165,15 +167,54 @@ TEST(FragmentOrderTest, FragmentsOfOneClassKeepIt) {
     EXPECT_EQ(std::ranges::count(rack.classes_, traffic_class), 10);
 }
 
-TEST(FragmentOrderTest, LowerClassThatFollowsNeitherWaitsNorPausesTheHigherOne) {
+TEST(FragmentOrderTest, FragmentsNeverTakeAHigherClassAndWaitForFewChanges) {
   RackOfSenders rack;
   for (int count = 0; count < 10; ++count) {
-    rack.SendFragments(0, kTrainingClass, 1, 6, 6);
+    rack.SendFragments(0, kControlClass, 1, 2, 2);
     rack.SendFragments(0, kBulkClass, 2, 6, 6);
   }
-  rack.RunFor(10ms, GetClassBit(kBulkClass));
+  rack.RunFor(100ms);
   rack.ExpectHostsOrder();
+  EXPECT_EQ(std::ranges::count(rack.classes_, kControlClass), 2);
+}
 
+TEST(FragmentOrderTest, DatagramIsNotSpreadWhenTheRulesChangeItsClass) {
+  RackOfSenders rack;
+  rack.SendFragments(0, kBulkClass, 1, 3, 6);
+  rack.SendFragments(0, kTrainingClass, 1, 123, 6);
+  rack.RunFor(20ms, GetClassBit(kBulkClass));
+  rack.RunFor(300ms);
+  rack.ExpectHostsOrder();
+}
+
+// Each class of the port is read only while it has capacity.
+TEST(FragmentOrderTest, SeveralOwnersOnASaturatedPortNeverStall) {
+  for (uint32_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const uint32_t owner_count = 2 + seed % 3;
+    RackOfSenders rack(owner_count, seed % 2 == 0 ? std::optional<uint32_t>() : 32);
+    rack.SharePorts(1);
+    rack.writes_per_step_ = 1 + random() % 100;
+    for (int idle_step_count = 0; rack.packet_number_ < 20'000; rack.RunFor(1ms)) {
+      ASSERT_LT(++idle_step_count, 10'000);
+      for (TrafficClass index = 0; index < kTrafficClassCount; ++index) {
+        for (int count = 0; count < 100 && rack.HasCapacity(0, index); ++count) {
+          rack.SendFragments(random() % owner_count, index, index, 1,
+                             static_cast<int>(2 + random() % 44));
+          idle_step_count = 0;
+        }
+      }
+    }
+    rack.writes_per_step_ = 200;
+    for (int count = 0; count < 400 && rack.numbers_.size() < rack.packet_number_; ++count)
+      rack.RunFor(100ms);
+    rack.ExpectHostsOrder();
+  }
+}
+
+TEST(FragmentOrderTest, BulkFloodDoesNotPauseTheClassOfSparseFragments) {
+  RackOfSenders rack;
   rack.SendFragments(0, kBulkClass, 2, 6, 6);
   for (int count = 0; count < 1000 && rack.HasCapacity(0, kBulkClass); ++count) {
     rack.SendFragments(0, kControlClass, 1, count % 20 == 0 ? 2 : 0, 2);
@@ -183,6 +224,17 @@ TEST(FragmentOrderTest, LowerClassThatFollowsNeitherWaitsNorPausesTheHigherOne) 
   EXPECT_TRUE(rack.HasCapacity(0, kControlClass));
   rack.RunFor(500ms);
   rack.ExpectHostsOrder();
+}
+
+// No datagram is open, so the control datagram could pass without spreading any.
+TEST(KnownIssueTest, ControlFragmentsPassABacklogOfCompleteBulkDatagrams) {
+  RackOfSenders rack;
+  rack.writes_per_step_ = 1;
+  rack.SendFragments(0, kBulkClass, 1, 300, 6);
+  rack.SendFragments(0, kControlClass, 2, 2, 2);
+  rack.RunFor(100ms);
+  const auto control_count = std::ranges::count(rack.classes_, kControlClass);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(control_count, 2), "control_count");
 }
 
 TEST(FragmentOrderTest, RandomFlowsKeepTheirHostsOrderAmongOutagesLossesAndRestarts) {
