@@ -7,3 +7,4 @@
 - **Wrong guess:** that restarts were the cause, since the first failures followed them. That was a second fault, found by reading: a recovery put held datagrams before the rest of one that had begun to leave. That rest now goes first.
 - **Tests:** `TapInputQueueTest.DatagramOfAHostThatOtherQueuesBlockLeavesWhole` and `RecoveryPutsNoDatagramWithinOneThatHasBegunToLeave`. Without faults, 5 of 6 runs failed before, and 0 of 6 after.
 - **Cost:** A lone fragment beside other fragments is delivered after up to 5 s.
+- **Still open:** with kills and restarts of the sender's ToR, 1 of 12 runs of that seed spread one datagram by 84 fragments. It is not traced.

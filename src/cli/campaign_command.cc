@@ -24,7 +24,7 @@ class CampaignCommand : public Command {
         app, "--variant", options_.variant,
         [](std::string_view text) { return ParseEnum<ScenarioVariant>(text, "variant"); },
         "default, or a harsher one: short-hold, slow-checks, apply, crashes, stale-state, "
-        "late-batches, moves, runs, starvation or overload");
+        "late-batches, moves, runs, starvation, shallow-queues or overload");
     AddIntegerOption(app, "--replay", replay_seed_, 0, UINT64_MAX,
                      "Run only this seed, and print its scenario and every switch's events");
   }

@@ -52,7 +52,8 @@ void DatagramImpairer::FilterDatagram(DatagramTrain& datagram) {
   const SwitchConfig& config = fabric_.switches()[datagram.destination].config();
   if (config.endpoint.address == config.ports[datagram.port].neighbor_endpoint.address) {
     if (is_active_ && impairments_.report_loss_probability > 0) report_filter_(datagram);
-  } else if (has_size_limit_ && datagram.bytes.size() > impairments_.max_datagram_size) {
+  } else if ((has_size_limit_ && datagram.bytes.size() > impairments_.max_datagram_size) ||
+             !PoliceDatagram(datagram)) {
     datagram.bytes.clear();
   } else {
     if (impairments_.replay_probability > 0) ReplayAndRecord(datagram);
@@ -60,6 +61,20 @@ void DatagramImpairer::FilterDatagram(DatagramTrain& datagram) {
       DamageDatagram(datagram);
     }
   }
+}
+
+bool DatagramImpairer::PoliceDatagram(const DatagramTrain& datagram) {
+  if (!impairments_.policer_burst_size) return true;
+  // Ten times the fastest link, so that only bursts matter.
+  const Rate rate = Rate::FromBitsPerSecond(1e10);
+  TimePoint& refill_time = refill_times_[{datagram.destination, datagram.port}];
+  const TimePoint end_time = std::max(refill_time, fabric_.now()) +
+                             rate.GetTransferTime(static_cast<double>(datagram.bytes.size()));
+  if (end_time - fabric_.now() >
+      rate.GetTransferTime(static_cast<double>(*impairments_.policer_burst_size)))
+    return false;
+  refill_time = end_time;
+  return true;
 }
 
 void DatagramImpairer::ReplayAndRecord(const DatagramTrain& datagram) {

@@ -20,6 +20,8 @@ class DatagramImpairer {
 
  private:
   void FilterDatagram(DatagramTrain& datagram);
+  // Returns whether the datagram passes.
+  bool PoliceDatagram(const DatagramTrain& datagram);
   void ReplayAndRecord(const DatagramTrain& datagram);
   void DamageDatagram(DatagramTrain& datagram);
 
@@ -31,6 +33,8 @@ class DatagramImpairer {
   bool has_size_limit_;
   // By receiving switch and port.
   std::map<std::pair<SwitchId, PortIndex>, std::vector<std::vector<uint8_t>>> histories_;
+  // The same: when the policer's bucket is full again.
+  std::map<std::pair<SwitchId, PortIndex>, TimePoint> refill_times_;
 };
 
 }  // namespace suvi

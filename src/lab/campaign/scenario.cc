@@ -321,15 +321,26 @@ std::string FormatImpairments(const Scenario& scenario) {
   const DatagramImpairments& impairments = scenario.impairments;
   return fmt::format(
       "between machines: sealed {}, delay profile {}, damage {:.3f}, replay {:.3f}, size limit {} "
-      "from {}\n"
+      "from {}, policer burst {}\n"
       "reports: loss {:.3f} of class {}; uptime wrap at {}, long pause {}\nslow: {}\n",
       scenario.model.has_fabric_key, scenario.model.underlay_delay.has_value(),
       impairments.damage_probability, impairments.replay_probability,
       static_cast<int>(impairments.max_datagram_size),
       impairments.has_size_limit_from_start ? "the start" : "time zero",
+      impairments.policer_burst_size ? FormatSize(*impairments.policer_burst_size) : "none",
       impairments.report_loss_probability, GetName(impairments.lost_report_class),
       FormatDuration(scenario.uptime_wrap), FormatDuration(scenario.long_pause),
       FormatDutyCycles(scenario.topology, scenario.model.duty_cycles));
+}
+
+void AddShallowQueues(Choices& choices, Scenario& scenario) {
+  if (ListMachines(scenario.topology).size() == 1) AddMachines(choices, scenario);
+  Settings& settings = scenario.topology.settings;
+  settings.underlay_mtu = std::min<uint32_t>(settings.underlay_mtu.value(), 1500);
+  settings.max_run_packets = choices.Pick({21, 63});
+  // The path carries single packets.
+  scenario.impairments.policer_burst_size = (settings.host_mtu + 1500) * choices.Pick({1, 2, 4, 8});
+  scenario.traffic.fragment_fraction = choices.Pick({0.05, 0.4});
 }
 
 void AddRuns(Choices& choices, Scenario& scenario) {
@@ -371,7 +382,8 @@ std::vector<DutyCycle> GenerateDutyCycles(Choices& choices, size_t switch_count)
 }
 
 Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
-  const bool has_runs = variant == ScenarioVariant::kRuns;
+  const bool has_shallow_queues = variant == ScenarioVariant::kShallowQueues;
+  const bool has_runs = variant == ScenarioVariant::kRuns || has_shallow_queues;
   const bool has_ipv6 = variant == ScenarioVariant::kIpv6 || (has_runs && seed % 4 == 0);
   if (has_ipv6 || has_runs) {
     using enum ScenarioVariant;
@@ -415,6 +427,7 @@ Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
   }
   if (choices.DrawChance(0.5)) scenario.topology.settings.send_groups = 2;
   if (has_runs) AddRuns(choices, scenario);
+  if (has_shallow_queues) AddShallowQueues(choices, scenario);
   return scenario;
 }
 

@@ -75,6 +75,9 @@ struct DatagramImpairments {
   // Larger datagrams between two addresses vanish. Unlike the rest, this is never healed.
   size_t max_datagram_size = SIZE_MAX;
   bool has_size_limit_from_start = false;
+  // Between two addresses, each link's datagrams pass a policer with a burst of this many bytes,
+  // which drops the end of a larger burst. It is never healed either.
+  std::optional<size_t> policer_burst_size;
   // For each report of this class that is not sealed.
   double report_loss_probability = 0;
   ReportClass lost_report_class = ReportClass::kAny;
@@ -106,11 +109,13 @@ enum class ScenarioVariant : uint8_t {
   kRuns,
   // Switches and hosts get no CPU time for up to five times hold_timeout, beside crashes.
   kStarvation,
+  // As kRuns, between machines with a policer that takes less than a run, and with many fragments.
+  kShallowQueues,
 };
 template <>
 inline constexpr auto kEnumNames<ScenarioVariant> = std::to_array<std::string_view>(
     {"default", "short-hold", "slow-checks", "apply", "crashes", "stale-state", "overload",
-     "late-batches", "moves", "ipv6", "runs", "starvation"});
+     "late-batches", "moves", "ipv6", "runs", "starvation", "shallow-queues"});
 
 struct Scenario {
   uint64_t seed = 0;

@@ -61,6 +61,13 @@ TEST(RunsCampaignTest, FindsNoViolation) {
   EXPECT_GT(totals.received_count, totals.sent_count / 2);
 }
 
+TEST(ShallowQueuesCampaignTest, FindsNoViolation) {
+  const CampaignTotals totals = RunCampaign(
+      {.seed_count = 32, .variant = ScenarioVariant::kShallowQueues, .max_failure_count = 1});
+  EXPECT_EQ(totals.failure_count, 0);
+  EXPECT_GT(totals.received_count, totals.sent_count / 2);
+}
+
 TEST(MovesCampaignTest, FindsNoViolation) {
   const CampaignTotals totals = RunCampaign(
       {.seed_count = kSeedsPerTest, .variant = ScenarioVariant::kMoves, .max_failure_count = 1});

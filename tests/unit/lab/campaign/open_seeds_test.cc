@@ -89,5 +89,13 @@ TEST(CampaignSeedTest, SlowMachinesAmongLongDelaySpikesMakeProgress) {
   EXPECT_FALSE(RunScenario(GenerateScenario(8'204'004'202, ScenarioVariant::kCrashes)).violation);
 }
 
+// A slow switch sends up to 128 missed heartbeats at once, and then its records.
+TEST(KnownIssueTest, HeartbeatsOfASlowSwitchLeaveRoomInAShallowQueue) {
+  const bool has_violation =
+      RunScenario(GenerateScenario(158, ScenarioVariant::kShallowQueues)).violation ||
+      RunScenario(GenerateScenario(382, ScenarioVariant::kShallowQueues)).violation;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
+}
+
 }  // namespace
 }  // namespace suvi
