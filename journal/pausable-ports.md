@@ -61,7 +61,7 @@ Linux discards a datagram if over 64 other fragments come between two of its own
 | macvtap | A second kind of device, whose writes reordered TCP |
 | **A `tbf` for each queue, which the ToR throttles to 1/64 while that queue has its backlog** | A pause frame by rtnetlink. A ring of 16,384 is the headroom for the RTNL lock, and for a dead ToR |
 
-A bucket sleeps until its next packet is due, and a new rate does not wake it. That is why the throttle is not a full stop.
+A bucket sleeps until its next packet is due, and a new rate does not wake it. That is why the throttle is not a full stop. [Credits](tap-credits.md) have since replaced it.
 
 ## Exact reads and writes
 With another process holding the descriptor, 2,000 kills of a minimal worker lost or repeated:

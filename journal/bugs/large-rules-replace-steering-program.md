@@ -7,3 +7,5 @@
 - **The same mistake elsewhere:** later fragments follow their first by a table of 32 entries, which 33 threads within datagrams overflowed. It now has 256 buckets of 32, at the same cost for a packet. An entry is displaced only by 32 others in its bucket, which takes over 3,000 unfinished datagrams.
 - **Test:** `RulesBeyondTheOffsetOfAJumpKeepTheQueuesOfWaitingFlows`; `LaterFragmentsFollowTheirFirstAcrossNewRules`, with 2,000 open datagrams.
 - **Cost:** 72 KB more in each device's map.
+- **Linux 6.12** still exceeds its verifier's budget with 512 IPv6 ranges, so there the rules of such a plan select no device queue, and a rule's class can share another's pause. Order holds. Hiding the classifier's result from the verifier, by an unaligned
+  store, did not help, so the paths that it cannot merge differ in something else.
