@@ -30,7 +30,9 @@ class HeartbeatBudget {
   explicit HeartbeatBudget(const Usage& usage) : usage_(usage) {}
 
   [[nodiscard]] bool is_suspended() const { return is_suspended_; }
-  // Call it after each run of the heartbeats, also while they are suspended.
+  // While they are suspended: whether the batches have paid for all runs, which then send streams.
+  [[nodiscard]] bool CanAffordRun() const { return debt_ == Duration::zero(); }
+  // Call it after each wake-up of the heartbeats' thread.
   void RecordRun(const Usage& usage, Duration probe_period);
 
  private:
@@ -40,6 +42,8 @@ class HeartbeatBudget {
   // Sums that decay with each run that was not suspended.
   double recent_cpu_time_s_ = 0;
   double recent_period_count_ = 0;
+  // The CPU time of the current suspension that the batches have yet to pay for.
+  Duration debt_{};
   bool is_suspended_ = false;
 };
 

@@ -17,8 +17,6 @@ constexpr size_t kStackSize = 256 << 10;
 // Under a limit on tasks, the threads must not take those that the fabric's other processes need.
 // So a switch's first process creates its thread after this time, or with its first data.
 constexpr Duration kFirstCreationDelay = std::chrono::seconds(2);
-// Suspended heartbeats still run this often in each hold_timeout, so that no link is removed.
-constexpr int kSuspendedRunsPerHoldTimeout = 4;
 
 // The first version of the kernel's struct sched_attr, which glibc declares only since 2.41.
 struct SchedulerAttributes {
@@ -138,18 +136,29 @@ void HeartbeatThread::Run() {
     // Input must not wait for a distant deadline.
     if (is_starting_) deadline = std::min(deadline, GetMonotonicTime() + period);
     if (budget.is_suspended()) {
-      SleepUntil(run_time_ + std::max(state().hold_timeout / kSuspendedRunsPerHoldTimeout, period));
+      SleepUntil(GetKeepaliveTime());
     } else {
       Wait(deadline);
     }
     if (is_stopping_) return;
-    deadline = RunAgent(GetMonotonicTime());
+    const TimePoint now = GetMonotonicTime();
+    if (!budget.is_suspended() || budget.CanAffordRun() || now >= GetKeepaliveTime())
+      deadline = RunAgent(now);
     budget.RecordRun(MeasureUsage(), period);
     if (std::exchange(state().is_suspended, budget.is_suspended()) != budget.is_suspended()) {
       SetSchedulingPriority(/*preempts=*/!budget.is_suspended(), base_nice);
       deadline = run_time_;
     }
   }
+}
+
+TimePoint HeartbeatThread::GetKeepaliveTime() {
+  const Duration period = state().probe_period.Get();
+  const TimePoint late_time = state().late_time.Get();
+  // The batch that last sent probes began at most two periods before late_time.
+  const TimePoint probe_time = late_time == kNever ? kDistantPast : late_time - 2 * period;
+  const Duration interval = std::max(state().hold_timeout / 4, period);
+  return std::max(run_time_, probe_time + interval) + interval;
 }
 
 void HeartbeatThread::SleepUntil(TimePoint deadline) {

@@ -46,6 +46,8 @@ class HeartbeatThread final : private HeartbeatOutput {
   TimePoint RunAgent(TimePoint now);
   // Returns at `deadline` or at the wake timer, and without a deadline also on input.
   void Wait(TimePoint deadline);
+  // When even suspended heartbeats must run, so that no neighbor removes its link.
+  [[nodiscard]] TimePoint GetKeepaliveTime();
   void SleepUntil(TimePoint deadline);
   [[nodiscard]] HeartbeatBudget::Usage MeasureUsage() const;
 

@@ -62,6 +62,25 @@ TEST_F(HeartbeatBudgetTest, SuspensionEndsWithTheShortage) {
   }
 }
 
+TEST_F(HeartbeatBudgetTest, RunsThatAreLateMakeHeartbeatsLookNoCheaper) {
+  // A run in every fifth period would take a third of the batches' CPU time.
+  for (int index = 0; index < 1000; ++index) {
+    usage_.time += 5 * kPeriod;
+    usage_.batch_cpu_time += 3 * kRunCpuTime;
+    RecordRun();
+  }
+  EXPECT_TRUE(budget_.is_suspended());
+}
+
+TEST_F(HeartbeatBudgetTest, BatchesPayForTheRunsOfASuspension) {
+  RunPeriods(HeartbeatBudget::kMaxCreditPeriods + 100, 0us);
+  ASSERT_TRUE(budget_.is_suspended());
+  EXPECT_FALSE(budget_.CanAffordRun());
+  RunPeriods(100, kRunCpuTime / 4);
+  ASSERT_TRUE(budget_.is_suspended());
+  EXPECT_TRUE(budget_.CanAffordRun());
+}
+
 TEST_F(HeartbeatBudgetTest, PauseOfTheProcessSuspendsNothing) {
   RunPeriods(10, 2 * kRunCpuTime);
   usage_.time += 1000 * kPeriod;
