@@ -25,15 +25,31 @@ Control work had budgets by elapsed time and by the emulated link rate. Neither 
 | ... nice 19, and no new credit | 5% | 4,168 | 9.8 |
 | Beyond the credit, one ordinary run in each second | 20% | 3,852 to 4,016 | 8.8 to 11 |
 | No heartbeat at all | 0 | 3,878; 3,806 | 4.4; 3.0 |
-| **Suspension** | 10 to 11% | 3,992 to 4,152 | 7.5 to 10.8, all at the start |
+| Suspension, with four runs in each H | 10 to 11% | 3,992 to 4,152 | 7.5 to 10.8, at the start |
+| **Suspension, and the batches pay for its runs** | 5 to 6% | 4,053; 4,103 | 11.5; 10.2, at the start |
 
 **The wrong guess was that a smaller share would do,** and that the kernel could enforce it by weights. Too few heartbeats keep no link up. They also do harm, by reading of `LinkMonitor`: a link that has had one counts as late, and its switch then no longer excuses its own stall. With a fifth of the CPU time for them, 7,900 link ends went down, and without them 1,500 to 3,200.
 
-So `HeartbeatBudget` is all or nothing. Its credit is 32 periods of heartbeats, after which the neighbors avoid a starved switch anyway. The batches earn it with half of their CPU time, and by being on time. The second keeps the stream to a dead neighbor going on an idle switch, where it can cost more than the batches. Without credit, the switch behaves as in 0.4.0, and its thread runs four times in each H, only for the streams. Suspended heartbeats are charged what they would have cost. Otherwise they would return whenever the credit was full, and stop delivery again.
+So `HeartbeatBudget` is all or nothing. Its credit is 32 periods of heartbeats, after which the neighbors avoid a starved switch anyway. The batches earn it with half of their CPU time, and by being on time. The second keeps the stream to a dead neighbor going on an idle switch, where it can cost more than the batches. Without credit, the switch behaves as in 0.4.0, and its thread runs only for the streams: if an eighth of the batches' CPU time has paid for the last run, or if the switch has sent no probe for H/2, and then in each H/4. Suspended heartbeats are charged what they would have cost. Otherwise they would return whenever the credit was full, and stop delivery again.
 
 That a thread beyond its budget should wait was [tried before](heartbeat.md#wrong-guesses), and took links down. That version ran whenever it had earned a little, which is the row with one run in each second.
 
-**Cost:** a switch that gets almost no CPU time for over 32 P loses its links between its batches, as in 0.4.0. Its streams then have at most 512 copies in each H instead of 2,048.
+**Cost:** a switch that gets almost no CPU time for over 32 P loses its links between its batches, as in 0.4.0. Its streams then have at most 512 copies in each H instead of 2,048, and fewer while its batches run.
+
+### A deeper shortage
+The same fabric with about a tenth of its idle CPU time, 3% of a core. **0.4.0 is still better here.**
+
+| Option | Heartbeats' part | Received |
+|---|---|---|
+| 0.4.0 | 0 | 2,432; 3,489, with longest gaps of 26 and 18 s |
+| 0.5.0 | 86% | 0 |
+| Suspension, with four runs in each H | 53% | 1 |
+| **The batches pay for the runs,** except after H/2 without a probe | 34% | 333, in the last 6 s |
+| ... and the suspended thread has nice 19 | 25% | 685 |
+| ... or the thread's own wait for a core costs 8 or 32 times its credit, so it stops after a few rounds | 26 to 29% | 1,217; 375 and 518 |
+| ... and no run at all while suspended | 3% | 2,945 |
+
+Four runs in each H were a budget by elapsed time again. So are the runs after H/2, and here most batches are further apart than that. They stay because they keep the sessions of a single switch that gets no CPU time. The credit's length was a wrong guess for the gap at the start: with 30% of the CPU time it lasts 7 to 11 s even if the heartbeats end after a few rounds, and 3 to 4 s only if there never is one.
 
 ## Weights
 2 pods of 252 ToRs with 2 aggs each, on 2 cores, with P = 135 ms. A busy loop takes half of each core after 4 s; until then 60,000 packets arrive in a second. All rows have the suspension.
@@ -70,4 +86,12 @@ Probes keep a full queue full, whatever has filled it: links flap, and each chan
 Any lower threshold can hold the round trip under the 10 P at which the fallback begins, and still leave data nothing. At 10 P no failover deadline applies.
 
 ## What is left
-Probes that alone exceed the underlay still stop delivery where no fallback is permitted.
+There are two budgets, for CPU time and for the underlay, and probes obey only the second. In the order in which to try them:
+
+1. **The gap at the start of a CPU shortage** was not traced. The guess: while heartbeats run, `LinkMonitor` excuses no stall, so their end takes all links down at once with high grades, and floods and detour searches then use the little CPU time. Count map changes and profile those seconds. If so, let a suspension restart each link's silence.
+2. **The runs after H/2** help one starved switch and hurt a starved machine. A switch cannot tell the two apart, but the launcher's process can see all switches' CPU time. Or make such a run cheap: one copy on each link, and no read of `/proc`.
+3. **The simulator charges heartbeats no CPU time,** so none of this shows in virtual time. Move `HeartbeatBudget` beside `EmulatedHeartbeat`, and charge `VirtualCores` for each run.
+4. **Probes that alone exceed the underlay** still stop delivery without a fallback. Spacing them frees the capacity, as the row with 64 shows, but `LinkMonitor` takes the spacing for age. A probe would have to announce its successor's time, which is also what a longer period for load reports needs. The vector's and the map's budgets in `AddProbeBudget` still follow the emulated rate.
+5. **Empty batches are control work too.** In the fabric of 504 racks, the ToRs' batches and heartbeats take two thirds of the CPU time, and goodput halves with it. A ToR that is on time answers a late agg with a heartbeat in every second period, although its probes could carry that echo. `auto` counts ports, and not the cost of a process.
+6. **A stream starts at its full rate,** and regains it in a few seconds, so the underlay's queue has a short peak each time. Beyond the sending machine, a switch whose remote links are all silent sees no sign.
+7. **Not changed, and not traced:** goodput and stragglers at four times the cores' capacity, the recovery after busy loops, a policer without a queue, and links that go down on an underlay that data saturates. With 4 reference pods on 3 cores at four times the load, goodput was 272 MB/s against 260 in 0.5.0, and no link went down in either.
