@@ -88,6 +88,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [pausable-ports.md](pausable-ports.md) | Backpressure, steering, exact I/O and loss counts on TAP ports |
 | [tap-credits.md](tap-credits.md) | Pausing a TAP host before Linux 7.2 |
 | [heartbeat.md](heartbeat.md) | Liveness that does not depend on load, and one stream in place of four kinds of keepalive |
+| [control-budget.md](control-budget.md) | Heartbeats, probes and scheduler weights that follow the CPU time and the underlay that exist |
 | [underlay-rate.md](underlay-rate.md) | A send rate for links between machines |
 | [topology-generations.md](topology-generations.md) | Numbering topology files without a controller |
 | [recorded-drains.md](recorded-drains.md) | Why no two machines take a rack's last path |

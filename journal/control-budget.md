@@ -48,8 +48,9 @@ The same fabric with about a tenth of its idle CPU time, 3% of a core. **0.4.0 i
 | ... and the suspended thread has nice 19 | 25% | 685 |
 | ... or the thread's own wait for a core costs 8 or 32 times its credit, so it stops after a few rounds | 26 to 29% | 1,217; 375 and 518 |
 | ... and no run at all while suspended | 3% | 2,945 |
+| The thread never runs | 0 | 3,683 |
 
-Four runs in each H were a budget by elapsed time again. So are the runs after H/2, and here most batches are further apart than that. They stay because they keep the sessions of a single switch that gets no CPU time. The credit's length was a wrong guess for the gap at the start: with 30% of the CPU time it lasts 7 to 11 s even if the heartbeats end after a few rounds, and 3 to 4 s only if there never is one.
+Four runs in each H were a budget by elapsed time again. So are the runs after H/2, and here most batches are further apart than that. They stay because they keep the sessions of a single switch that gets no CPU time. The credit's length was a wrong guess for the gap at the start: with 30% of the CPU time it lasts 7 to 11 s even if the heartbeats end after a few rounds, 7 s with only the runs after H/2, and 3 to 6 s if the thread never runs. The fabric is then near the point at which the work of its link failures takes all CPU time, so a few percent matter.
 
 ## Weights
 2 pods of 252 ToRs with 2 aggs each, on 2 cores, with P = 135 ms. A busy loop takes half of each core after 4 s; until then 60,000 packets arrive in a second. All rows have the suspension.

@@ -143,6 +143,18 @@ TEST(UnderlayLimitsTest, SaturatedUnderlayKeepsItsLinksUpAndMostlyCarriesData) {
   EXPECT_GT(MeasurePodGoodput(fabric, 50ms), 120e6) << "the limit must end with its cause";
 }
 
+TEST(KnownIssueTest, UnderlayThatCarriesAnEighthOfTheLoadKeepsItsLinksUp) {
+  TestFabric fabric(BuildDistributedClos({"underlay_mtu=1500", "max_probe_period=1ms"}));
+  const FlowTable flows = MakePodRing(2s);
+  TrafficDriver hosts(fabric, flows, 1);
+  fabric.model().underlay_limits = ParseUnderlayLimits("16Mbit,1000000,10Gbit");
+  fabric.RunFor(300ms);
+  const LinkCounters& link = fabric.GetLink("agg-0-0:spine-0-0");
+  const uint64_t initial_down_count = link.down_count.Get();
+  fabric.RunFor(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(link.down_count.Get(), initial_down_count), "down_count");
+}
+
 TEST(UnderlayLimitsTest, LongerPathBetweenMachinesLeavesNoLimit) {
   TestFabric fabric(BuildDistributedClos({"underlay_mtu=1500", "max_probe_period=1ms"}));
   const FlowTable flows = MakePodRing(1s);
