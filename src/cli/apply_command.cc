@@ -17,7 +17,7 @@ class ApplyCommand : public TransactionCommand {
     AddSetOption(app, assignments_);
     app.add_flag("--dry-run", is_dry_run_, "Print the differences, and change nothing");
     app.add_flag("--force", is_forced_,
-                 "Remove links although most racks are unreachable, which can take a last path");
+                 "Remove or move switches without reaching most racks, which can take a last path");
   }
 
  private:

@@ -103,13 +103,15 @@ def test_owner_with_packets_is_not_removed_beside_a_dead_tor(make_fabric: MakeFa
 
 
 def test_prefix_moves_between_lasting_ports_on_several_machines(make_fabric: MakeFabric) -> None:
-    first, _, graph = start_graph_on_two_machines(make_fabric, "tor-0", "agg-0", **give_prefix(2))
+    default_route = {"host": 1, "prefixes": ["0.0.0.0/0"]}
+    first, _, graph = start_graph_on_two_machines(make_fabric, "tor-0", "agg-0",
+                                                  hosts=[default_route, *give_prefix(2)["hosts"]])
     larger_graph = graph | {"switches": THREE_RACKS["switches"] | {"tor-2": 2}}
     assert "add the host first" in apply_graph(first, expected_status=3, **larger_graph,
                                                **give_prefix(3)).stderr
-    assert "move the prefix first" in apply_graph(first, expected_status=3,
-                                                  machines=graph["machines"],
-                                                  **give_prefix(0)).stderr
+    for hosts in ([default_route], give_prefix(0)["hosts"]):
+        assert "remove the prefix first" in apply_graph(
+            first, expected_status=3, machines=graph["machines"], hosts=hosts).stderr
 
 
 @pytest.mark.parametrize("graph", [LARGER_LAST_RACK, THREE_RACKS], ids=["host", "rack"])

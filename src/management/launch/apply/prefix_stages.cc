@@ -126,16 +126,16 @@ void RequireStagedPrefixMoves(const Topology& running, const Topology& target) {
   const std::vector<HostPrefix> added = ListChangedPrefixes(target.addresses, running.addresses);
   for (const HostPrefix& former : ListChangedPrefixes(running.addresses, target.addresses)) {
     const bool is_rack_removed = former.host.rack >= target.addresses.rack_count();
-    for (const HostPrefix& next : added) {
-      if ((!is_rack_removed && HasHost(running.addresses, next.host)) ||
-          (!Covers(former, next) && !Covers(next, former))) {
-        continue;
-      }
+    // A removed rack's addresses can also fall to a shorter prefix that is unchanged.
+    for (const HostPrefix& next : is_rack_removed ? target.addresses.prefixes : added) {
+      const bool takes_addresses =
+          Covers(next, former) || (Covers(former, next) && std::ranges::count(added, next) > 0);
+      if (!takes_addresses || (!is_rack_removed && HasHost(running.addresses, next.host))) continue;
       throw OperationError(fmt::format(
           "refusing to move prefix {} and {} with one file on several machines; {} first",
-          FormatIpPrefix(next.prefix()),
+          FormatIpPrefix(former.prefix()),
           is_rack_removed ? "remove its former host's rack" : "add its new host",
-          is_rack_removed ? "move the prefix" : "add the host"));
+          is_rack_removed ? "move or remove the prefix" : "add the host"));
     }
   }
 }

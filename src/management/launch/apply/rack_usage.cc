@@ -23,7 +23,8 @@ std::vector<EchoTarget> ListQuestions(const Fabric& fabric, const Topology& targ
       !fabric.local_switches().empty() && fabric.local_switches().front() < next.rack_count();
   const std::vector<SwitchId> moved_ids = ListPendingMoves(fabric, target);
   std::vector<EchoTarget> questions;
-  for (RackId rack = 0; rack < addresses.rack_count(); ++rack) {
+  for (size_t index = 0; index < addresses.rack_count(); ++index) {
+    const auto rack = static_cast<RackId>(index);
     const HostPortIndex kept_count = rack < next.rack_count() ? next.GetHostCount(rack) : 0;
     if (std::ranges::binary_search(moved_ids, rack)) {
       questions.push_back({rack, EchoTarget::kMovingRack});
