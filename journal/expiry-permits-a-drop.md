@@ -42,6 +42,9 @@ Real processes: `small` with P = 20 ms and H = 2 s had a CPU quota for 43 s, in 
 |---|---|---|---|---|---|---|
 | Packets lost | 0 of 12,239 | 0 of 20,382 | 0 of 30,105 | 0 of 43,686 | 0 of 57,598 | 79 of 10,321 |
 
+Simulated: 70,000 seeds of `suvi campaign --variant starvation`, from 1,000,000, 2,000,000 and 3,000,000, lost no packet outside the rule. Four missed a deadline.
+In 1001990 and 1015220 an unaffected flow waited 12 to 13 P; 0.5.0 fails that check in the same seeds of `default`. 1026328 (class isolation, without a fault) and 1031815 (a route after lasting faults) are not traced.
+
 ## Cost
 
 - A machine that is destroyed, stopped or partitioned is silent, so its packets wait 12 H, and a `run` that sends to it ends that much later. Replacing it does not wait: that needs only removed links.
