@@ -95,7 +95,7 @@ class HostPort {
   // These take the MAC address in an announcement, and the source of another frame; see Neighbor.
   void AnnounceNeighbor(Bytes mac, bool defers_request = true);
   void ObserveNeighbor(Bytes mac, bool defers_request = true);
-  void ConfirmNeighbor(const MacAddress& mac, bool defers_request);
+  void ConfirmNeighbor(const MacAddress& address, bool defers_request);
   void ResetNeighbor();
   // Queues what `write` puts into a buffer, if anything. Returns whether it wrote anything.
   template <typename Writer>
