@@ -36,6 +36,18 @@ That a thread beyond its budget should wait was [tried before](heartbeat.md#wron
 
 **Cost:** a switch that gets almost no CPU time for over 32 P loses its links between its batches, as in 0.4.0. Its streams then have at most 512 copies in each H instead of 2,048, and fewer while its batches run.
 
+### A shortage that other programs cause
+**Here the suspension does harm.** `bench/overload_curve.py busy-all --pods 4 --duration 8` runs six busy loops on each core for 10 s. The threads had `SCHED_FIFO` available, so by reasoning they took their time from the loops, and not from the batches.
+
+| Option | Link ends down | Longest delay, s | Normal after, s |
+|---|---|---|---|
+| 0.5.0 | 0 | 10.7 | 6.8 |
+| Never suspended | 0 | 10.7 | 10.2 |
+| **Suspension** | 3,423 | 15.3 | 10.3 |
+| ... but a run is free if it begins within 1 ms and takes under 1/400 of the time | 2,905 | 15.2 | 11.1 |
+
+The last option also failed under the quota, with 397 to 3,217 packets, probably because throttled threads wake together and look punctual. The suspension stays, since without it nothing arrives under a quota. The next attempt should record whether the thread has a real-time policy, which neither a quota nor a session's share charges, and then give it a part of the cores that is divided among the machine's switches.
+
 ### A deeper shortage
 The same fabric with about a tenth of its idle CPU time, 3% of a core. **0.4.0 is still better here.**
 
@@ -87,7 +99,7 @@ Probes keep a full queue full, whatever has filled it: links flap, and each chan
 Any lower threshold can hold the round trip under the 10 P at which the fallback begins, and still leave data nothing. At 10 P no failover deadline applies.
 
 ## What is left
-There are two budgets, for CPU time and for the underlay, and probes obey only the second. In the order in which to try them:
+There are two budgets, for CPU time and for the underlay, and probes obey only the second. First comes [the harm beside other programs](#a-shortage-that-other-programs-cause), and then:
 
 1. **The gap at the start of a CPU shortage** was not traced. The guess: while heartbeats run, `LinkMonitor` excuses no stall, so their end takes all links down at once with high grades, and floods and detour searches then use the little CPU time. Count map changes and profile those seconds. If so, let a suspension restart each link's silence.
 2. **The runs after H/2** help one starved switch and hurt a starved machine. A switch cannot tell the two apart, but the launcher's process can see all switches' CPU time. Or make such a run cheap: one copy on each link, and no read of `/proc`.

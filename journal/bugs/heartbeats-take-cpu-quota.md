@@ -6,4 +6,4 @@
 - **Fix:** Only the batches earn credit, and without it the heartbeats are [suspended](../control-budget.md#cpu-time).
 - **Test:** `HeartbeatBudgetTest`.
 - **Open:** Delivery still pauses for about 10 s when the shortage begins, and [with a tenth of the idle CPU time](../control-budget.md#a-deeper-shortage) stays far below 0.4.0's.
-- **Cost:** A switch with almost no CPU time for over 32 probe periods loses its links between its batches, as in 0.4.0.
+- **Cost:** A switch with almost no CPU time for over 32 probe periods loses its links between its batches, as in 0.4.0. Beside busy loops on all cores, [the longest delay rose from 10.7 to 15.3 s](../control-budget.md#a-shortage-that-other-programs-cause).
