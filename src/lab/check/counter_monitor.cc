@@ -86,6 +86,11 @@ bool IsLossCommitPending(const SwitchCounters& counters) {
   return port_count < reason_count;
 }
 
+// See FabricEvidence::initial_delivered_custody.
+int64_t CountDeliveredCustody(const SwitchTotals& totals) {
+  return static_cast<int64_t>(totals.delivered - totals.confirmed - totals.unconfirmed.GetTotal());
+}
+
 bool HasAllTors(const WatchedFabric& fabric) {
   // The ToRs have the lowest ids.
   const size_t rack_count = fabric.topology.addresses.rack_count();
@@ -259,8 +264,7 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
                              &SwitchTotals::session_reset_count}) {
       totals.*count = std::max(totals.*count, initial.*count);
     }
-    evidence.initial_delivered_custody += static_cast<int64_t>(
-        initial.delivered - initial.confirmed - initial.unconfirmed.GetTotal());
+    evidence.initial_delivered_custody += CountDeliveredCustody(initial);
     totals.Subtract(initial);
     totals.initial_in_custody = initial.final_in_custody + initial.paused_in_custody;
     totals.final_in_custody += initial.final_in_custody;
