@@ -16,7 +16,7 @@ Until 0.5.0, H without progress ordered a drop. A timeout cannot tell slow from 
 | A path has heartbeats or a handshake | Never, as before |
 | The source ToR was down | Never |
 
-- **Closed is a fact.** A switch that has not heard a neighbor for 3 P sends an empty datagram from a connected socket, eight times in each H. The kernel refuses it if no process has the port. The result is one more grade in the map, and a third path search that runs only while a rack is cut off. It chooses no route, so failover still rests on probes alone.
+- **Closed is a fact.** A switch that has not heard a neighbor for 3 P asks the kernel by `sock_diag`, eight times in each H, whether any process has its port. The first version sent an empty datagram from another port instead, which ended the independent check's relay: a proxy between switches knows only their ports. The result is one more grade in the map, and a third path search that runs only while a rack is cut off. It chooses no route, so failover still rests on probes alone.
 - **Short of space** means a full hold buffer, or seven eighths of a memory limit. That comes before the port pauses, so the other flows do not wait. Only that port's packets are dropped. The transmitted ones of a channel share one `base`, so they go only if all their ports are short.
 - **Another flow** is a delivery to a host that has not stalled since, at most H before this channel's last progress. A port keeps its last two destinations. A port that sends only to stalled destinations gets backpressure, since a drop would help nobody.
 

@@ -8,9 +8,9 @@
 
 namespace suvi {
 
-FrameBuffer::FrameBuffer(const PortStorage& storage, size_t max_read_size, bool has_stream_ended,
+FrameBuffer::FrameBuffer(PortStorage storage, size_t max_read_size, bool has_stream_ended,
                          bool defers_file)
-    : storage_(storage), max_read_size_(max_read_size) {
+    : storage_(std::move(storage)), max_read_size_(max_read_size) {
   if (!defers_file) OpenFile();
   storage_.DiscardTapInput();
   SetSuspended(false);

@@ -20,7 +20,7 @@ class FrameBuffer {
   // as lost, and the stream goes on with the next one.
   // `defers_file` is for a stream that has never been read. OpenFile must then precede
   // PrepareInput.
-  FrameBuffer(const PortStorage& storage, size_t max_read_size, bool has_stream_ended,
+  FrameBuffer(PortStorage storage, size_t max_read_size, bool has_stream_ended,
               bool defers_file = false);
 
   [[nodiscard]] bool has_file() const { return file_.has_value(); }

@@ -59,10 +59,10 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
   if (inherited_state.is_tap) {
     // An inherited port keeps its kind. A command that changes the record also asks for a reload.
     if (!record) record = ReadHiddenTapRecord(".", host).value_or(TapRecord());
-  } else if (!is_recovered && !inherited_state.descriptors.empty()) {
-    record.reset();
-  } else if (record && !record->namespace_name.empty() && record->device_index == 0) {
-    // `suvi netns add` has yet to create the device, and perhaps to mount the namespace.
+  } else if ((!is_recovered && !inherited_state.descriptors.empty()) ||
+             (record && !record->namespace_name.empty() && record->device_index == 0)) {
+    // Without an index, `suvi netns add` has yet to create the device, and perhaps to mount the
+    // namespace.
     record.reset();
   } else if (record && !record->namespace_name.empty() && !HasNamespace(*record)) {
     // The port of a deleted namespace takes stream clients again.

@@ -12,6 +12,7 @@
 #include "core/link/size_discovery.h"
 #include "core/wire/heartbeat.h"
 #include "daemon/io/peer_queue.h"
+#include "daemon/io/socket_diagnostics.h"
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {
@@ -398,8 +399,6 @@ void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,
                                    TimePoint arrival_time, const DatagramHandler& handler) {
   const std::optional<PortIndex> port = FindPort(datagram, source);
   if (!port) {
-    // See IsNeighborGone.
-    if (datagram.empty()) return;
     ignored_datagrams_[IgnoreReason::kSource].Add();
     AnswerStrayHello(datagram, source);
   } else if (datagram.size() < kPortIndexOffset + 2) {
@@ -507,12 +506,7 @@ void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch, bool
 bool LinkSockets::IsNeighborGone(PortIndex port) const {
   const Endpoint neighbor = GetNeighborEndpoint(port);
   if (neighbor.address != config_.endpoint.address && !IsLoopback(neighbor.address)) return false;
-  // Only a connected socket gets the error, which a local destination causes within the send.
-  const FileDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const sockaddr_in address = ToSocketAddress(neighbor);
-  return connect(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
-         send(probe.get(), nullptr, 0, 0) == 0 && recv(probe.get(), nullptr, 0, 0) < 0 &&
-         errno == ECONNREFUSED;
+  return IsUdpPeerMissing(ToSocketAddress(config_.endpoint), ToSocketAddress(neighbor));
 }
 
 }  // namespace suvi

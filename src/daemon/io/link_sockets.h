@@ -75,8 +75,7 @@ class LinkSockets {
   // `is_link_up` confirms the next hop's ARP entry. Otherwise the kernel's periodic check can fall
   // into an outage, and its retries, one a second, then lengthen that outage.
   void SendDatagrams(PortIndex port, const DatagramBatch& batch, bool is_link_up = false);
-  // Whether the kernel refuses an empty datagram for the neighbor, because no process has its
-  // socket. Between machines that answer has a rate limit, so the result is then always false.
+  // Whether no process has the neighbor's socket. Always false if it belongs to another kernel.
   [[nodiscard]] bool IsNeighborGone(PortIndex port) const;
 
   // One other thread may use these three, and never waits for the calls above. They count nothing.

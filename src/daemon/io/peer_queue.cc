@@ -1,7 +1,5 @@
 #include "daemon/io/peer_queue.h"
 
-#include <linux/netlink.h>
-#include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <linux/unix_diag.h>
 #include <sys/ioctl.h>
@@ -10,29 +8,19 @@
 
 #include <cerrno>
 
+#include "daemon/io/socket_diagnostics.h"
+
 namespace suvi {
 namespace {
 
-FileDescriptor OpenDiagnosticSocket() {
-  return FileDescriptor(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
-}
-
-// The kernel answers within the call. Returns false unless the answer fills `response`.
 template <typename Response>
 bool SendQuery(const FileDescriptor& netlink, uint32_t inode, uint32_t show_flag,
                Response& response) {
-  const struct {
-    nlmsghdr header;
-    unix_diag_req body;
-  } request{{.nlmsg_len = sizeof(request),
-             .nlmsg_type = SOCK_DIAG_BY_FAMILY,
-             .nlmsg_flags = NLM_F_REQUEST},
-            {.sdiag_family = AF_UNIX,
-             .udiag_ino = inode,
-             .udiag_show = show_flag,
-             .udiag_cookie = {UINT32_MAX, UINT32_MAX}}};
-  return send(netlink.get(), &request, sizeof(request), 0) >= 0 &&
-         recv(netlink.get(), &response, sizeof(response), MSG_DONTWAIT) == sizeof(response);
+  const unix_diag_req body{.sdiag_family = AF_UNIX,
+                           .udiag_ino = inode,
+                           .udiag_show = show_flag,
+                           .udiag_cookie = {UINT32_MAX, UINT32_MAX}};
+  return SendDiagnosticQuery(netlink, body, response);
 }
 
 // Returns 0 on failure, as before Linux 5.14. No namespace has that cookie.

@@ -75,7 +75,7 @@ TEST_F(ClassTest, FlowThatOftenChangesItsClassWaitsForOneChangeAtATime) {
   }
   RunFor(500 * kStep);
   ExpectAllInOrder();
-  EXPECT_THAT(std::span(classes_.begin(), std::ranges::unique(classes_).begin()),
+  EXPECT_THAT(std::span(classes_.begin(), std::unique(classes_.begin(), classes_.end())),
               ElementsAre(kTrainingClass, kBulkClass));
 }
 

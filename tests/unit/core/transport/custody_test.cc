@@ -177,7 +177,7 @@ TEST_F(CustodyTest, BacklogInFullMemoryLeavesSlotsToOtherPorts) {
     AcceptPacket(1500);
   }
   const size_t slot_count = 40 * kSlotsPerChunk[GetSizeClass(1500)];
-  EXPECT_NEAR(counters_->accepted.Get(), slot_count * 16 / 17, 1);
+  EXPECT_NEAR(counters_->accepted.Get(), static_cast<double>(slot_count) * 16 / 17, 1);
   for (const bool restarts : {false, true}) {
     if (restarts) Start();
     EXPECT_FALSE(tor_->custody.HasPacketSlotFor(0));
