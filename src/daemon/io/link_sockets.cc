@@ -12,8 +12,8 @@
 #include "core/link/size_discovery.h"
 #include "core/wire/heartbeat.h"
 #include "daemon/io/peer_queue.h"
-#include "daemon/io/socket_diagnostics.h"
 #include "daemon/io/socket_calls.h"
+#include "daemon/io/socket_diagnostics.h"
 
 namespace suvi {
 namespace {
