@@ -12,7 +12,7 @@ Flow files could not mark a flow, so nothing in the lab could show what classes 
 | The job's form | Plain flows with `after`, from a *frontier* for each rank | A trace format with computing nodes: a second scheduler in the hosts, the bounds and the page |
 | Transfers within a server | No flow and no time; the frontiers join | Flows of one byte, which would cross the fabric |
 | A frontier's size | Only the latest flow between two hosts | All flows: in a ring through a server's ports, a rank that never sends would collect one for each exchange |
-| The load of a checkpoint | That of its writers' links, in a closed loop of 4 objects | The busiest resource, as elsewhere: with uneven racks the writers would be about 40% busy |
+| The load of a checkpoint | That of its writers' links, in a closed loop of 4 objects | The busiest resource, as elsewhere: with uneven racks the writers would be about 40% busy. [An explicit `--load` now means that](bugs/service-workloads-exceed-load.md) |
 | A notice's class | Its flow's DSCP, with a 5-tuple for each DSCP | One 5-tuple: the fabric keeps a flow in order across classes, so a bulk notice would hold a training one |
 | Pings, and events between machines | The DSCP of the run's highest class | The flow's: a starved class would look like a dead host |
 | Connections | One for each class, only if the run has several | Always four: an unmarked run would pay for descriptors that it never uses |

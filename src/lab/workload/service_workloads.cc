@@ -17,13 +17,22 @@ constexpr size_t kMinObjectsPerChain = 4;
 constexpr size_t kCheckpointChainCount = 4;
 constexpr size_t kRebuildChainCount = 8;
 
-// Fills one direction of the link of each of `hosts` for the load's share of the duration, with
-// objects in `chain_count` chains. Each object follows the one before it, and has its own peer.
+struct ChainObject {
+  Flow flow;
+  double size_bytes;
+  bool is_first;
+};
+
+// Fills one direction of the link of each of `hosts` for the duration, with objects in
+// `chain_count` chains. Each object follows the one before it, and has its own peer. With a load,
+// the objects shrink until the busiest resource has that load.
 void AddObjectChains(WorkloadBuilder& builder, std::span<const HostIndex> hosts, size_t chain_count,
                      bool is_inbound, const std::string& job_name) {
   SkewedHosts peers(builder);
   const JobIndex job = builder.flows.AddJob(job_name);
   const double busy_seconds = builder.load.value_or(1) * ToSeconds(builder.GetDuration());
+  std::vector<ChainObject> objects;
+  LoadMeter meter = builder.idle_meter;
   for (const HostIndex host : hosts) {
     const double chain_bytes =
         busy_seconds * builder.GetPayloadRate(host) / static_cast<double>(chain_count);
@@ -31,14 +40,20 @@ void AddObjectChains(WorkloadBuilder& builder, std::span<const HostIndex> hosts,
         std::max<double>(std::ceil(chain_bytes / kMaxObjectBytes), kMinObjectsPerChain);
     WorkloadBuilder::CheckFlowCount(object_count * static_cast<double>(chain_count * hosts.size()));
     for (size_t chain = 0; chain < chain_count; ++chain) {
-      std::vector<Dependency> after;
       for (size_t object = 0; static_cast<double>(object) < object_count; ++object) {
         const HostIndex peer = peers.DrawPeer(host);
         Flow flow = is_inbound ? builder.MakeFlow(peer, host) : builder.MakeFlow(host, peer);
         flow.job = job;
-        after = {{builder.AddFlow(flow, chain_bytes / object_count, after)}};
+        objects.push_back({flow, chain_bytes / object_count, object == 0});
+        meter.AddPayload(flow, objects.back().size_bytes);
       }
     }
+  }
+  const double scale = builder.load ? busy_seconds / meter.busy_seconds() : 1;
+  std::vector<Dependency> after;
+  for (const ChainObject& object : objects) {
+    if (object.is_first) after.clear();
+    after = {{builder.AddFlow(object.flow, scale * object.size_bytes, after)}};
   }
 }
 

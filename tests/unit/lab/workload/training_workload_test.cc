@@ -132,8 +132,7 @@ TEST_F(TrainingWorkload, TrafficBesideTheJobChangesNoOtherFlow) {
 TEST_F(TrainingWorkload, ACheckpointFillsItsWritersLinksAndARebuildOneRacks) {
   for (const WorkloadKind kind : {WorkloadKind::kCheckpoint, WorkloadKind::kRebuild}) {
     const bool is_rebuild = kind == WorkloadKind::kRebuild;
-    const FlowTable flows =
-        GenerateWorkload(kind, topology_, {.load = 0.8, .duration = seconds(5)});
+    const FlowTable flows = GenerateWorkload(kind, topology_, {.duration = seconds(4)});
     std::map<HostIndex, double> bits;
     for (const Flow& flow : flows.flows()) {
       EXPECT_NE(flow.source / 4, flow.destination / 4);
@@ -142,6 +141,16 @@ TEST_F(TrainingWorkload, ACheckpointFillsItsWritersLinksAndARebuildOneRacks) {
     }
     EXPECT_EQ(bits.size(), is_rebuild ? 4 : 64);
     for (const auto& [host, bit_count] : bits) EXPECT_NEAR(bit_count / 100e6, 4, 0.01);
+  }
+}
+
+TEST_F(TrainingWorkload, LoadOfACheckpointOrRebuildIsThatOfTheBusiestResource) {
+  for (const WorkloadKind kind : {WorkloadKind::kCheckpoint, WorkloadKind::kRebuild}) {
+    const FlowTable flows =
+        GenerateWorkload(kind, topology_, {.load = 0.5, .duration = seconds(5)});
+    LoadMeter meter(topology_);
+    for (const Flow& flow : flows.flows()) meter.AddFlow(flow);
+    EXPECT_NEAR(meter.busy_seconds(), 2.5, 0.01);
   }
 }
 
