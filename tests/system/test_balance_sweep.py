@@ -76,6 +76,14 @@ def test_balance_holds_among_unequal_delays(tmp_path):
         assert count_failures_beside_backlog(tmp_path, [seed]) == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="not traced")
+def test_balance_holds_among_lossy_links(tmp_path):
+    for seed in (920132, 920203):
+        process = run_sweep(SUVI, tmp_path, "--family=graphs", "--seeds=1", f"--first-seed={seed}",
+                            "--set=wire_sample_interval=1")
+        assert "balance failed" not in process.stdout
+
+
 @pytest.mark.parametrize("family, seed", [
     # The first link of one path loses datagrams, and so does a later link of the other.
     ("clos", 810137),

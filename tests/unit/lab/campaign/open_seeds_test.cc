@@ -1,4 +1,4 @@
-// The campaign seeds that have missed a deadline. docs/testing.md lists those that still do.
+// The campaign seeds that have missed a deadline. journal/bugs/late-campaign-seeds.md has them.
 #include <gtest/gtest-spi.h>
 
 #include "lab/campaign/campaign.h"
@@ -57,6 +57,20 @@ TEST(KnownIssueTest, ListedCampaignSeedsMeetTheirDeadlines) {
                                                    6'300'000'753, 9'501'028'815};
   const bool has_violation = std::ranges::any_of(slow_checks_seeds, HasSlowChecksViolation) ||
                              HasViolation(2'000'067'025) || HasStaleStateViolation(7'000'408);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
+}
+
+// The first five delay an unaffected flow by 11 to 14 P. In the others, a link stays degraded,
+// default traffic delays control packets, and a switch has no distance to a reachable rack.
+TEST(KnownIssueTest, UntracedCampaignSeedsMeetTheirDeadlines) {
+  const auto has_starvation_violation = [](uint64_t seed) {
+    return RunScenario(GenerateScenario(seed, ScenarioVariant::kStarvation)).violation.has_value();
+  };
+  const bool has_violation = HasViolation(8'200'058'560) || HasViolation(8'100'020'865) ||
+                             HasViolation(8'100'039'781) || has_starvation_violation(1'001'990) ||
+                             has_starvation_violation(1'015'220) || HasViolation(8'200'020'096) ||
+                             has_starvation_violation(1'026'328) ||
+                             has_starvation_violation(1'031'815);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
 }
 

@@ -1,4 +1,5 @@
 // One event hides no violation that it cannot have caused.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "lab/check/scripted_run.h"
@@ -115,6 +116,12 @@ TEST(HiddenViolationTest, SendsThatMayBeLateToARemoteHopBehindPausesDoNotPass) {
   for (const auto& [first_period, end_period] : {std::pair(0, 30), {85, 115}}) {
     EXPECT_THAT(JudgeSendsBesideACut(first_period, end_period), IsNotExercised()) << first_period;
   }
+}
+
+// No flow joins the two machines, so nothing measures the offset between their clocks.
+TEST(KnownIssueTest, LateSendsToARemoteHopFailWithoutFlowsBetweenTheMachines) {
+  const Verdict verdict = JudgeSendsBesideACut(0, 30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verdict, FailsWith("tor-0-0:agg-0-0")), "verdict");
 }
 
 // The sends last 30 periods, and end 10 periods into the stall. The other machine's clock is 20
@@ -278,6 +285,33 @@ TEST(HiddenViolationTest, WipeHidesNoLossOfAConfirmedPacketWithinOneFlow) {
   EXPECT_THAT(JudgeWipeWithinOneFlow(false, 3), Passes());
   EXPECT_THAT(JudgeWipeWithinOneFlow(true, 1), FailsWith("never arrived"));
   EXPECT_THAT(JudgeWipeWithinOneFlow(true, 3), IsNotExercised());
+}
+
+// tor-0-0 confirms a notice that never arrives, and `unconfirmed_count` others arrive unconfirmed.
+// The bucket of a completed flow stands for that of the notices.
+Verdict JudgeWipeAmongNotices(int unconfirmed_count) {
+  ScriptedRun run;
+  run.Start();
+  const FlowIndex flow = run.AddCompletedFlow(kInterPodFlow);
+  run.records.hosts[kInterPodFlow.source].sent_packets += 1 + unconfirmed_count;
+  run.records.hosts[kInterPodFlow.source].sent_notices += 1 + unconfirmed_count;
+  run.records.hosts[kInterPodFlow.destination].received_packets += unconfirmed_count;
+  run.records.hosts[kInterPodFlow.destination].received_notices += unconfirmed_count;
+  SwitchCounters& counters = run.GetCounters("tor-0-0");
+  counters.accepted.Add(1 + unconfirmed_count);
+  counters.host_ports[0].accepted.Add(1 + unconfirmed_count);
+  counters.unconfirmed[LossReason::kIngressCrash].Add(unconfirmed_count);
+  counters.host_ports[0].given_up.Add(unconfirmed_count);
+  run.AddConfirmations(flow, 1, 100);
+  run.AddDeliveries(flow, unconfirmed_count, 101);
+  run.Inject("wipe", "tor-0-0");
+  return run.Finish().verdicts[Promise::kAccounting];
+}
+
+TEST(KnownIssueTest, WipeHidesNoLossOfAConfirmedNoticeAmongUnconfirmedOnes) {
+  EXPECT_THAT(JudgeWipeAmongNotices(1), FailsWith("never arrived"));
+  const Verdict verdict = JudgeWipeAmongNotices(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verdict, testing::Not(Passes())), "verdict");
 }
 
 TEST(HiddenViolationTest, OnlyATorThatWasStoppedAtTheStartCanAcceptEarlierFrames) {

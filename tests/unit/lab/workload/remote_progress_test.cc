@@ -1,5 +1,6 @@
 // Hosts tell a backlog or a partition from a dead machine, and do not add to a backlog.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "ideal_network.h"
@@ -161,6 +162,15 @@ TEST(RemoteProgressTest, FlowEndsIncompleteIfItsTorGivesUpOrHoldsPacketsForEver)
     EXPECT_EQ(network.Run().senders[0].state, FlowState::kIncomplete);
     EXPECT_EQ(network.elapsed(), (has_losses ? 1 : 65) * seconds(14));
   }
+}
+
+// A correct ToR gives up within 12 times the hold_timeout of 5 s.
+TEST(KnownIssueTest, FlowEndsWithinFiveMinutesIfItsTorHoldsPacketsForEver) {
+  IdealNetwork network(ParseRows("a,0,0,4,1400,,,,,\n"));
+  network.on_send = [](Packet& packet) { packet.delays.clear(); };
+  HoldPacketsUntil(network, Duration::max(), false);
+  EXPECT_EQ(network.Run().senders[0].state, FlowState::kIncomplete);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(network.elapsed(), seconds(300)), "elapsed");
 }
 
 TEST(RemoteProgressTest, QueriesDoNotMultiplyABacklog) {
