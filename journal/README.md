@@ -5,6 +5,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 
 | File | Decision |
 |---|---|
+| [bug-outcomes.md](bug-outcomes.md) | The outcome of each known bug: fixed, open, impossible, or no bug |
 | [baseline.md](baseline.md) | The first working version, commit 2484a3b, which later ones are measured against |
 | [three-versions.md](three-versions.md) | That version, 0.4.0 and 0.5.0 on the main job, run alternately |
 | [release-0.1.0-figures.md](release-0.1.0-figures.md) | What was measured on release 0.1.0: one machine, 96 and 832 machines, the tools |

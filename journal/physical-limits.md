@@ -1,7 +1,7 @@
 # Known issues that no design removes
 
 Commit cc284d43 stated eight known issues as limits of information or of memory. A second model then read each argument, and looked for a design that keeps all promises of higher rank. Two held, and a third from 10 P on.
-The others are [known issues](../docs/known-issues.md) again. No behavior changed with either step. P is the probe period.
+The others are [known issues](../README.md#known-issues) again. No behavior changed with either step. P is the probe period.
 
 ## Limits
 
