@@ -70,6 +70,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [loosened-checks.md](loosened-checks.md) | For each loosened check and each added limit, whether the check or the system was wrong |
 | [independent-check.md](independent-check.md) | What a black-box client found on real processes |
 | [expiry-permits-a-drop.md](expiry-permits-a-drop.md) | When packets are given up: gone, silent, and space that others need |
+| [space-behind-a-paused-port.md](space-behind-a-paused-port.md) | Whether a full port has another flow, and the choice where nothing shows it |
 | [simulator.md](simulator.md), [campaign.md](campaign.md) | The simulator, and the bugs that it found |
 | [slow-machines.md](slow-machines.md) | Simulating starved processes and heavy-tailed delays |
 | [input-files.md](input-files.md) | Reading files as people save them |

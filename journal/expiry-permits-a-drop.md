@@ -18,7 +18,7 @@ Until 0.5.0, H without progress ordered a drop. A timeout cannot tell slow from 
 
 - **Closed is a fact.** A switch that has not heard a neighbor for 3 P asks the kernel by `sock_diag`, eight times in each H, whether any process has its port. The first version sent an empty datagram from another port instead, which ended the independent check's relay: a proxy between switches knows only their ports. The result is one more grade in the map, and a third path search that runs only while a rack is cut off. It chooses no route, so failover still rests on probes alone.
 - **Short of space** means a full hold buffer, or seven eighths of a memory limit. That comes before the port pauses, so the other flows do not wait. Only that port's packets are dropped. The transmitted ones of a channel share one `base`, so they go only if all their ports are short.
-- **Another flow** is a delivery to a host that has not stalled since, at most H before this channel's last progress. A port keeps its last two destinations. A port that sends only to stalled destinations gets backpressure, since a drop would help nobody.
+- **Another flow** was first a delivery to a host that had not stalled since, among the port's last two. That [failed in both directions](space-behind-a-paused-port.md), and was replaced.
 
 ## Options
 
@@ -48,7 +48,6 @@ In 1001990 and 1015220 an unaffected flow waited 12 to 13 P; 0.5.0 fails that ch
 ## Cost
 
 - A machine that is destroyed, stopped or partitioned is silent, so its packets wait 12 H, and a `run` that sends to it ends that much later. Replacing it does not wait: that needs only removed links.
-- A host that has filled its hold buffer for one stalled destination, and only then begins a flow to another, waits until the first returns or for 12 H. The ToR cannot see behind the head of a stream.
 - Packets can arrive a minute late, or after any downtime of their source ToR.
 
 ## Wrong guesses

@@ -27,10 +27,11 @@
 //   {"command": "reconfigure"}
 //     Renames the switch's update file to its config file, takes the live fields from it, and
 //     responds {"is_applied": true}; or false, if that configuration needs a new process.
-//   {"command": "inspect_port", "host_port": N}
+//   {"command": "inspect_port", "host_port": N, "needs_space": B}
 //     {"is_open": B, "is_tap": B, "has_tap_device": B, "read_size": N, "max_unread_size": N}. The
 //     sizes are of the host's frames with their length prefixes: those that the core has taken, and
-//     a bound on the rest, including the queue of a TAP device.
+//     a bound on the rest, including the queue of a TAP device. The optional needs_space calls
+//     Ingress::RequestSpace.
 //   {"command": "explain_hop", "flow_hash": N, "rack": N}
 //     The HopExplanation, in the same form.
 //   {"command": "echo", "targets": [[first_rack, port, source_port, rack_count], ...],

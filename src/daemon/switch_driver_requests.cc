@@ -102,6 +102,7 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
     connection.Respond({{"is_applied", Reconfigure()}});
   } else if (command == "inspect_port") {
     const size_t port = GetIndexField(request, "host_port", hosts_.size());
+    if (request.value("needs_space", false)) core_.RequestSpace(port);
     connection.Defer([this, port, &connection] {
       if (!hosts_[port].reload)
         connection.Respond(FormatPortJson(*hosts_[port].port, state_, port));

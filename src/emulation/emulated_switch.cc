@@ -122,6 +122,10 @@ void EmulatedSwitch::RecordHostProgress(HostPortIndex port) {
   parts_->core.GetHostPort(port).RecordProgress();
 }
 
+void EmulatedSwitch::RequestSpace(HostPortIndex port) {
+  parts_->core.GetHostPort(port).RequestSpace();
+}
+
 void EmulatedSwitch::LearnMacAddress(HostPortIndex port, Bytes frame) {
   parts_->core.GetHostPort(port).LearnMacAddress(frame);
 }

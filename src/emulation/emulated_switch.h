@@ -66,6 +66,8 @@ class EmulatedSwitch {
   void SetHostConnected(HostPortIndex port, bool is_connected);
   // The host has read, so its packets must not be given up, although its port takes no frame yet.
   void RecordHostProgress(HostPortIndex port);
+  // See Ingress::RequestSpace.
+  void RequestSpace(HostPortIndex port);
   // False while the host link's rate or the class of its latest packet holds the port back.
   [[nodiscard]] bool CanReadFrame(HostPortIndex port) const;
   // For a port with an input queue for each class: the classes of which it may pass a frame.

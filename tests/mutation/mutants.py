@@ -50,7 +50,10 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(GIVE_UP, "return route_ == RouteStatus::kNone ?", "return true ?"),
     ],
     "port_without_another_flow_gets_backpressure": [
-        Edit(EXPIRY, " && HasOtherFlow(port);", ";"),
+        Edit(EXPIRY, " && HasOtherFlow(port)) ||", ") ||"),
+    ],
+    "silent_rack_stops_no_new_flow": [
+        Edit(EXPIRY, "reachable_rack_count_ > 0;", "false;"),
     ],
     "session_timeout_follows_the_probe_period": [
         Edit("core/link/link_expiry.h",

@@ -5,8 +5,12 @@ import threading
 import time
 from collections.abc import Callable
 
+import pytest
+
 from graph_fabric import start_graph
 from harness import Fabric, StreamClient, assert_delivery, wait_until
+from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace
+from namespace_sockets import open_socket, send_numbers
 
 HOLD_TIMEOUT_S = 2
 PAYLOADS = [b"packet %d" % index for index in range(20)]
@@ -80,6 +84,23 @@ def test_client_that_keeps_connecting_and_never_reads_stops_no_other_flow(
     threading.Thread(target=send_frames, daemon=True).start()
     wait_until(is_given_up)
     assert [bystander.receive_udp() for _ in PAYLOADS] == PAYLOADS
+
+
+@REQUIRES_ROOT
+@pytest.mark.parametrize("is_tor_paused", [False, True])
+def test_namespace_with_packets_for_a_stalled_destination_is_deleted(
+        make_fabric: Callable[[], Fabric], is_tor_paused: bool) -> None:
+    fabric = start_graph(make_fabric(), switches={"tor-0": 1, "tor-1": 1}, links=["tor-0:tor-1"],
+                         settings={"hold_timeout": f"{HOLD_TIMEOUT_S}s", "hold_buffer": "500",
+                                   "ingress_buffer": "500"})
+    receiver = fabric.connect_host(1)
+    add_namespaces(fabric, 0)
+    if is_tor_paused:
+        fabric.run("fault", "pause", "tor-1")
+    with open_socket(get_namespace(fabric, 0)) as sender:
+        send_numbers(sender, receiver.ip, range(1500))
+    fabric.run("netns", "delete", 0)
+    assert fabric.query("netns", "list")["namespaces"] == []
 
 
 def test_permitted_source_gets_an_error_for_an_absent_host(

@@ -24,8 +24,7 @@ LinkExpiry::LinkExpiry(SwitchContext& context, PortIndex port)
       arp_margin_(context.config.IsRemote(port) ? context.config.arp_retry_interval : Duration()),
       input_time_(context.now - counters_.silence.Get()),
       session_time_(context.now),
-      closure_time_(input_time_ + kClosureCheckPeriods * context.limits.probe_period),
-      next_check_time_(closure_time_),
+      next_check_time_(input_time_ + kClosureCheckPeriods * context.limits.probe_period),
       unanswered_period_count_(counters_.unanswered_period_count.Get()) {}
 
 bool LinkExpiry::IsRemoved() const {

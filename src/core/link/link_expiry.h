@@ -81,7 +81,7 @@ class LinkExpiry {
   // When the link last had a session with an echo, or returned from its removal.
   TimePoint session_time_;
   // Of the first of the checks in a row that have found the port closed, or kNever.
-  TimePoint closure_time_;
+  TimePoint closure_time_ = kNever;
   TimePoint next_check_time_;
   bool is_closed_ = false;
   // The last two stalls, until they are discounted: the kernel reports an overflow only with the

@@ -42,6 +42,7 @@ class HostPort {
   }
   // The batch ends while the host link's rate or a full buffer holds the input back.
   void RecordInputWait() { ingress_.RecordInputWait(index_); }
+  void RequestSpace() { ingress_.RequestSpace(index_); }
   // Stale input is that of a host that has left. It is forwarded, but its MAC address is ignored.
   void SetInputStale(bool is_stale) { is_input_stale_ = is_stale; }
   // One commit counts the frame in rx_frames and rx_bytes, and accepts or refuses it.

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/transport/delivery_history.h"
 #include "core/transport/stored_packet.h"
 
 namespace suvi {
@@ -43,11 +44,6 @@ class AdmissionLedger {
     bool is_congested;
     // It has exceeded a short flow's size since it was last empty.
     bool is_long;
-  };
-
-  struct Delivery {
-    HostLocation destination;
-    TimePoint time = TimePoint::min();
   };
 
   explicit AdmissionLedger(SwitchContext& context)
@@ -117,22 +113,17 @@ class AdmissionLedger {
                kThresholdFactor * (limits_.ingress_buffer_size - ingress_size);
   }
 
-  // Whether the port's hold buffer is full, or a limit on its memory is about to pause it.
-  [[nodiscard]] bool IsShortOfSpace(HostPortIndex index) const {
+  // Whether the port's hold buffer takes no more, in the sense of Hold, or a limit on its memory is
+  // about to pause it.
+  [[nodiscard]] bool IsFull(HostPortIndex index, bool is_stalled) const {
     const Port& port = ports_[index];
-    return port.held_size >= ScaleHoldSize(port, limits_.hold_buffer_size) ||
+    return port.held_size >= GetHoldCapacity(port, is_stalled) ||
            port.memory_size >= limits_.custody_memory_size / 8 * 7 ||
            (recovery_time_ >= limits_.max_recovery_time / 8 * 7 &&
             port.recovery_time >= reserved_recovery_time_ / 8 * 7);
   }
-  // The port's latest deliveries to two different hosts, apart from those that have stalled since.
-  [[nodiscard]] const std::array<Delivery, 2>& GetDeliveries(HostPortIndex index) const {
+  [[nodiscard]] DeliveryHistory& GetDeliveries(HostPortIndex index) {
     return ports_[index].deliveries;
-  }
-  void RecordStalledDestination(HostPortIndex index, HostLocation destination) {
-    auto& [latest, previous] = ports_[index].deliveries;
-    if (previous.destination == destination) previous = {};
-    if (latest.destination == destination) latest = std::exchange(previous, {});
   }
 
   [[nodiscard]] bool IsPortCongested(HostPortIndex index) const {
@@ -153,10 +144,15 @@ class AdmissionLedger {
   }
 
   // Call once in each batch.
-  void DecayServiceCounts() {
+  void AdvanceTime() {
     const Duration interval = context_.now - decay_time_;
     if (interval < limits_.probe_period) return;
     decay_time_ = context_.now;
+    for (size_t index = 0; index < ports_.size(); ++index) {
+      // A longer interval is a stall of this ToR.
+      if (!MayBePaused(index))
+        ports_[index].deliveries.AdvanceReadTime(std::min(interval, limits_.dead_interval));
+    }
     const Duration horizon = kServiceRoundTrips * (limits_.max_round_trip + limits_.dead_interval);
     const double factor = ToSeconds(horizon) / ToSeconds(horizon + interval);
     for (TrafficClass traffic_class = 0; traffic_class < kTrafficClassCount; ++traffic_class) {
@@ -208,8 +204,7 @@ class AdmissionLedger {
   void Hold(HostPortIndex index, TrafficClass traffic_class, Account& account,
             bool is_stalled = false, size_t max_held_size = SIZE_MAX) {
     Port& port = ports_[index];
-    const size_t capacity = ScaleHoldSize(
-        port, is_stalled ? limits_.stalled_hold_buffer_size : limits_.hold_buffer_size);
+    const size_t capacity = GetHoldCapacity(port, is_stalled);
     const size_t room = capacity - std::min(capacity, port.held_size);
     const size_t held_size = std::min({account.size, max_held_size, account.held_size + room});
     if (held_size > account.held_size)
@@ -273,9 +268,8 @@ class AdmissionLedger {
   // then its record has been prefetched, and one commit covers several packets.
   void Confirm(Account& account, Packet* packet) {
     Discharge(account, *packet);
-    auto& [latest, previous] = ports_[packet->source_port].deliveries;
-    if (latest.destination != packet->destination) previous = latest;
-    latest = {packet->destination, context_.now};
+    ports_[packet->source_port].deliveries.RecordDelivery(
+        packet->destination, packet->destination.rack == context_.config.id);
     PrefetchLine(context_.custody->slots().GetRecord(packet->slot));
     PrefetchLine(&context_.counters.bucket_confirmations[packet->counter_bucket]);
     confirmed_.PushBack(packet);
@@ -328,7 +322,7 @@ class AdmissionLedger {
     bool is_pausable = true;
     // Those whose buffer has ever had a packet.
     ClassSet used_classes = 0;
-    std::array<Delivery, 2> deliveries;
+    DeliveryHistory deliveries;
     PerClass<Buffer> buffers;
   };
 
@@ -344,6 +338,17 @@ class AdmissionLedger {
     const size_t packet_size =
         std::max(slot_size - std::min(slot_size, kSlotOverhead), slot_size / 4);
     return size * limits_.min_charge / std::clamp<size_t>(packet_size, 1, limits_.min_charge);
+  }
+
+  [[nodiscard]] size_t GetHoldCapacity(const Port& port, bool is_stalled) const {
+    return ScaleHoldSize(port,
+                         is_stalled ? limits_.stalled_hold_buffer_size : limits_.hold_buffer_size);
+  }
+
+  // A full port can also have paused only the senders to one destination.
+  [[nodiscard]] bool MayBePaused(HostPortIndex index) const {
+    return GetClassesWithCapacity(index) != kAllClasses || IsFull(index, /*is_stalled=*/true) ||
+           !context_.custody->HasPacketSlotFor(index);
   }
 
   // With flows that change their class, an ingress buffer has fewer bytes than this.

@@ -25,6 +25,11 @@ Ingress::Ingress(SwitchContext& context, RecordRouter& router)
   while (paths_.size() < context.config.addresses.rack_count())
     paths_.emplace_back(context.limits, common_window_, common_reorder_windows_);
   QuiesceMovingRacks();
+  // An earlier process may have paused a port that has other flows.
+  for (size_t port = 0; context.custody->is_recovered() && port < context.config.host_ports.size();
+       ++port) {
+    RequestSpace(port);
+  }
 }
 
 bool Ingress::HasCapacity(HostPortIndex source_port, ChannelKey key) {
@@ -85,8 +90,8 @@ IngressChannel& Ingress::CreateChannel(ChannelKey key) {
   identity.next_sequence = std::max(identity.next_sequence, first_sequence_);
   ++paths_[key.host.rack].channel_count;
   channel = channels_.Create(
-      IngressChannel::Environment{context_, router_, ledger_, sender_pool_, drop_budget_, stalls_,
-                                  port_backlogs_, sent_hints_},
+      IngressChannel::Environment{context_, router_, ledger_, sender_pool_, drop_budget_,
+                                  reachable_rack_count_, stalls_, port_backlogs_, sent_hints_},
       key, identity, paths_[key.host.rack], unsettled_classes_[GetHostIndex(key.host)]);
   if (identity.has_history) channel->RestoreHistory(GetHistory(key));
   TrackClassOrder(*channel);
@@ -217,6 +222,7 @@ void Ingress::UpdatePath(RackId rack) {
   if (rack == context_.config.id) return;
   Rack& path = paths_[rack];
   const bool was_trusted = path.is_trusted();
+  const bool was_reachable = IsRouteUsable(path.route_status);
   bool is_released = false;
   if (path.RecordRoute(router_.GetRouteStatus(rack), router_.GetIncarnation(rack), context_.now)) {
     is_released = path.AcceptAliveTime(router_.GetAliveTime(rack), context_);
@@ -224,6 +230,7 @@ void Ingress::UpdatePath(RackId rack) {
     if (!is_released || context_.limits.round_trip < context_.limits.max_round_trip)
       RequestAnswer({{rack, 0}});
   }
+  reachable_rack_count_ += int{IsRouteUsable(path.route_status)} - int{was_reachable};
   const bool has_lost_trust = was_trusted && !path.is_trusted();
   if (!std::exchange(path.has_unused_answer, false) && !has_lost_trust && !is_released) return;
   ForEachChannelTo(rack, [&](IngressChannel& channel) {
@@ -315,7 +322,7 @@ void Ingress::RunTimers() {
 
 void Ingress::Poll() {
   CommitConfirmations();
-  ledger_.DecayServiceCounts();
+  ledger_.AdvanceTime();
   common_window_.are_ports_limited = ledger_.AreAllPortsLimitedByService();
   EnqueueAcceptedPackets();
   accepted_flows_.reset();

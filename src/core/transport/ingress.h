@@ -61,6 +61,9 @@ class Ingress {
   // This ToR has just read no host for `duration`, so their traffic is a backlog for a while.
   void RecordOwnOutage(Duration duration) { port_backlogs_.RecordOutage(duration); }
   void RecordInputWait(HostPortIndex port) { port_backlogs_.RecordInputWait(port); }
+  // Packets for expired destinations must not pause the port, until it has been read for
+  // hold_timeout.
+  void RequestSpace(HostPortIndex port) { ledger_.GetDeliveries(port).RecordUnknownFlows(); }
   // Asks some silent racks for an answer, so that a later packet need not wait for one.
   void EndPeriod();
 
@@ -238,6 +241,7 @@ class Ingress {
   size_t polled_rack_ = 0;
   SenderQueue::SenderPool sender_pool_;
   size_t drop_budget_ = 0;
+  size_t reachable_rack_count_ = 0;
   GiveUpTimer::Stalls stalls_;
   PortBacklogs port_backlogs_{context_, ledger_};
   ObjectPool<IngressChannel> channels_;

@@ -65,6 +65,8 @@ class IngressChannel {
     SenderQueue::SenderPool& sender_pool;
     // How many more queued packets the channels may drop in this batch.
     size_t& drop_budget;
+    // The other racks that have a usable route.
+    const size_t& reachable_rack_count;
     const GiveUpTimer::Stalls& stalls;
     const PortBacklogs& port_backlogs;
     SentPacketHints& sent_hints;
@@ -311,6 +313,7 @@ class IngressChannel {
   // These are in ingress_channel_expiry.cc.
   void GiveUpExpiredPackets();
   [[nodiscard]] bool HasOtherFlow(HostPortIndex port) const;
+  [[nodiscard]] bool CanHideOtherFlow() const;
   [[nodiscard]] HostPortSet FindPortsThatNeedSpace();
   void DropQueuedPackets(TimePoint cutoff_time, HostPortSet ports, LossReason reason);
 
@@ -318,6 +321,7 @@ class IngressChannel {
   RecordRouter& router_;
   AdmissionLedger& ledger_;
   size_t& drop_budget_;
+  const size_t& reachable_rack_count_;
   const PortBacklogs& port_backlogs_;
   SentPacketHints& sent_hints_;
   ChannelAccounts accounts_;

@@ -31,25 +31,35 @@ void IngressChannel::GiveUpExpiredPackets() {
   }
 }
 
-// Whether the port has sent to a host that still takes packets, at most give_up_timeout before this
-// channel stalled. The frames that wait behind a paused port cannot be seen.
 bool IngressChannel::HasOtherFlow(HostPortIndex port) const {
-  const TimePoint min_time = give_up_timer_.progress_time() - context_.limits.give_up_timeout;
-  return std::ranges::any_of(ledger_.GetDeliveries(port), [&](const auto& delivery) {
-    return delivery.time >= min_time && delivery.destination != destination_ &&
-           IsRouteUsable(router_.GetRouteStatus(delivery.destination.rack));
-  });
+  const DeliveryHistory& deliveries = ledger_.GetDeliveries(port);
+  const Duration duration = context_.config.settings.hold_timeout;
+  // If no other rack is reachable, a drop can help only a flow within this one.
+  return give_up_timer_.IsRouteExpired(context_.now) && reachable_rack_count_ == 0
+             ? deliveries.HasLocalDestination(duration)
+             : deliveries.HasOtherDestination(destination_, duration);
 }
 
-// A port without another flow gets backpressure instead.
+// Nothing shows whether a flow has begun behind the head of a paused port's queue. A silent rack or
+// a disconnected host must not stop such a flow. A connected host causes backpressure, as a slow
+// reader does; see journal/space-behind-a-paused-port.md.
+bool IngressChannel::CanHideOtherFlow() const {
+  if (give_up_timer_.IsRouteExpired(context_.now)) return reachable_rack_count_ > 0;
+  return give_up_timer_.GetLossReason(context_.now) == LossReason::kHostDisconnected;
+}
+
 HostPortSet IngressChannel::FindPortsThatNeedSpace() {
   // Any packet's memory helps a port that a lack of memory pauses.
   for (size_t port = 0; port < context_.config.host_ports.size(); ++port) {
-    if (!context_.custody->HasPacketSlotFor(port) && HasOtherFlow(port)) return ~HostPortSet();
+    if (!context_.custody->HasPacketSlotFor(port) && (CanHideOtherFlow() || HasOtherFlow(port)))
+      return ~HostPortSet();
   }
   HostPortSet ports;
   accounts_.ForEach([&](HostPortIndex port, const Account& account) {
-    ports[port] = account.size > 0 && ledger_.IsShortOfSpace(port) && HasOtherFlow(port);
+    // A running flow also needs the hold buffer, for its own short outages.
+    ports[port] =
+        account.size > 0 && ((ledger_.IsFull(port, /*is_stalled=*/false) && HasOtherFlow(port)) ||
+                             (ledger_.IsFull(port, /*is_stalled=*/true) && CanHideOtherFlow()));
   });
   return ports;
 }

@@ -321,9 +321,6 @@ void IngressChannel::CheckDestination() {
 
 void IngressChannel::RecordOutage(RouteStatus route) {
   HoldPackets();
-  accounts_.ForEach([&](HostPortIndex port, const Account& /*account*/) {
-    ledger_.RecordStalledDestination(port, destination_);
-  });
   const SwitchLimits& limits = context_.limits;
   has_backlog_ |= static_cast<double>(ledger_.held_size()) >
                   limits.host_rate.GetBytesIn(kMinBacklogPeriods * limits.probe_period);

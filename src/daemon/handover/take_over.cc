@@ -74,7 +74,7 @@ ProcessState TakeOverSwitch(const SwitchConfig& config, const std::string& confi
   const std::string owner_config_file = GetConfigFileName(config.name);
   const SwitchLabel owner_label =
       nlohmann::json::parse(ReadTextFile(owner_config_file)).at("label");
-  // The other racks give up the packets for a ToR that is stopped for hold_timeout.
+  // Full ports give up their packets for a ToR that is stopped for hold_timeout.
   const Duration max_ready_timeout = std::max(kReadyTimeout, config.settings.hold_timeout / 3);
   for (Duration ready_timeout = kReadyTimeout; IsPermitValid(GetPermitFileName(config.name));) {
     const TimePoint request_time = GetMonotonicTime();

@@ -7,7 +7,7 @@ namespace {
 constexpr size_t kMaxEntriesPerPoll = 1024;
 // The ToRs are asked about this many polls to a silent machine.
 constexpr size_t kMaxRecordedPollCount = 32;
-// A pass over more flows has its own thread: hosts that stall for hold_timeout lose packets.
+// A pass over more flows has its own thread: a stall of hold_timeout can lose packets.
 constexpr size_t kMaxInlineFlowCount = 1 << 20;
 
 }  // namespace

@@ -42,7 +42,8 @@ uint64_t ReadPortSize(const Fabric& fabric, HostLocation location, const TapReco
     return has_frames || fabric.GetProcessStatus(location.rack).state != state ? UINT64_MAX : 0;
   }
   const nlohmann::json port = fabric.SendRequest(
-      location.rack, {{"command", "inspect_port"}, {"host_port", location.port}});
+      location.rack,
+      {{"command", "inspect_port"}, {"host_port", location.port}, {"needs_space", true}});
   if (port.at("is_tap")) return port.at("max_unread_size");
   // A port that has failed to open can still store frames.
   ProcessCommits& commits = fabric.GetSharedState(location.rack).process_commits();

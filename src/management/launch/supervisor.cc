@@ -19,7 +19,7 @@ constexpr Duration kStableUptime = std::chrono::seconds(2);
 constexpr Duration kMinBackoff = std::chrono::milliseconds(100);
 constexpr Duration kMaxBackoff = std::chrono::seconds(10);
 
-// Packets for and from a ToR that is down for hold_timeout are given up.
+// Packets for a ToR that is dead for hold_timeout are given up.
 Duration GetNextBackoff(Duration backoff, const Settings& settings) {
   return std::min(std::clamp(2 * backoff, kMinBackoff, kMaxBackoff), settings.hold_timeout / 4);
 }

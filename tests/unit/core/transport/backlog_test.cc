@@ -107,13 +107,8 @@ TEST_F(OutageBacklogTest, HostThatConnectsButTakesNothingLosesOnlyPacketsOlderTh
     egress_.egress.SendAcks();
     return std::exchange(egress_.router.last_record, {});
   };
-  egress_.egress.SetHostConnected(1, true);
+  egress_.is_host_blocked = true;
   for (int cycle = 0; cycle < 8; ++cycle) {
-    // The port has another flow.
-    egress_.is_host_blocked = false;
-    tor_.Receive(
-        egress_.Receive(tor_.SendPacket(kMinIpv4HeaderSize, 0, /*destination_port=*/1), 1));
-    egress_.is_host_blocked = true;
     egress_.egress.SetHostConnected(0, true);
     egress_.egress.SetHostBlocked(0, false);
     tor_.RunFor(10 * tor_.limits.probe_period, answer_without_writing);

@@ -1,4 +1,5 @@
 // A destination that takes nothing must cost only its own traffic.
+#include "core/runtime/switch_limits.h"
 #include "lab/sim/test_fabric.h"
 #include "lab/sim/traffic_driver.h"
 #include "management/topology/clos.h"
@@ -69,8 +70,10 @@ class HoldTest : public testing::Test {
 
 TEST_F(HoldTest, HostThatStopsReading) {
   hosts_.is_stuck = true;
-  // At 40% of the link's rate, the hold buffer has room for that long.
-  ExpectTimeoutWithoutSlowingTheOtherFlow(4 * kHoldTimeout);
+  // The port has another flow, so the first drop is due when the flow has filled the hold buffer.
+  const SwitchLimits limits(fabric_.GetSwitch("tor-0-0").config());
+  const Duration fill_time = FromSeconds(static_cast<double>(limits.hold_buffer_size) / (40e6 / 8));
+  ExpectTimeoutWithoutSlowingTheOtherFlow(fill_time - kHoldTimeout / 2);
   hosts_.is_stuck = false;
   fabric_.WakeHost(kStuckHost);
   ExpectRecovery();

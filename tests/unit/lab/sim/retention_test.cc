@@ -1,5 +1,7 @@
 // Packets for a destination that may only be slow outlast hold_timeout, unless another flow needs
 // their space. Those for a destination that is gone do not.
+#include <gtest/gtest-spi.h>
+
 #include "core/runtime/switch_limits.h"
 #include "lab/sim/scripted_hosts.h"
 #include "lab/sim/test_fabric.h"
@@ -12,15 +14,17 @@ constexpr Duration kHoldTimeout = 100ms;
 // Hosts 0 and 1 are in the rack of tor-0-0.
 constexpr HostIndex kSlowHost = 2;
 constexpr HostIndex kHealthyHost = 4;
+// 500 for each port: 60 ms at the link's rate.
+constexpr const char* kSmallHoldBuffer = "hold_buffer=1000";
 
-Topology BuildPod(size_t machine_count) {
+Topology BuildPod(size_t machine_count, const char* hold_buffer) {
   Topology topology = BuildClos({.pods = 1,
                                  .tors_per_pod = 3,
                                  .aggs_per_pod = 2,
                                  .spines_per_plane = 0,
                                  .hosts_per_rack = 2,
                                  .link_rate = Rate::FromBitsPerSecond(kLinkBps)});
-  ApplyTestSettings(topology, {"hold_timeout=100ms"});
+  ApplyTestSettings(topology, {"hold_timeout=100ms", hold_buffer});
   if (machine_count > 1) PlaceOnMachines(topology, machine_count);
   return topology;
 }
@@ -43,7 +47,8 @@ const std::vector<Outage> kSilences = {kPausedTor,
                                        {"kill", {"tor-0-1"}, "restart", "", "", 5}};
 
 struct TestPod {
-  explicit TestPod(size_t machine_count = 1) : fabric(BuildPod(machine_count)) {}
+  explicit TestPod(size_t machine_count = 1, const char* hold_buffer = "hold_buffer=auto")
+      : fabric(BuildPod(machine_count, hold_buffer)) {}
 
   void Begin(const Outage& outage) {
     for (const char* target : outage.targets) fabric.Inject(outage.action, target, outage.value);
@@ -57,6 +62,12 @@ struct TestPod {
   }
   [[nodiscard]] bool WaitUntilDelivered() {
     return fabric.WaitUntil([&] { return hosts.CountMissingPackets() == 0; }, 2s);
+  }
+
+  [[nodiscard]] bool WaitForHealthyHost(Duration timeout) {
+    const Counter& count = fabric.GetCounters("tor-0-2").delivered;
+    return fabric.WaitUntil([&, old_count = count.Get()] { return count.Get() > old_count; },
+                            timeout);
   }
 
   TestFabric fabric;
@@ -137,19 +148,105 @@ TEST(RetentionTest, TorDeliversWhatItHeldHoweverLongItWasAway) {
   }
 }
 
-// The packets take four times the hold buffer.
-TEST(RetentionTest, PortWithOnlyOneSlowDestinationGetsBackpressure) {
-  for (const bool is_tor_paused : {false, true}) {
-    SCOPED_TRACE(is_tor_paused);
-    TestPod pod;
+// The packets take four times the automatic hold buffer.
+TEST(RetentionTest, PortWithOnlyOneStalledHostGetsBackpressure) {
+  for (const char* hold_buffer : {"hold_buffer=auto", kSmallHoldBuffer}) {
+    SCOPED_TRACE(hold_buffer);
+    TestPod pod(1, hold_buffer);
     pod.fabric.RunFor(2 * kHoldTimeout);
-    is_tor_paused ? pod.Begin(kPausedTor) : pod.hosts.SetReading(kSlowHost, false);
+    pod.hosts.SetReading(kSlowHost, false);
     pod.hosts.Send(0, kSlowHost, 6000);
     pod.fabric.RunFor(10 * kHoldTimeout);
     EXPECT_LT(pod.fabric.GetCounters("tor-0-0").accepted.Get(), 5000);
-    is_tor_paused ? pod.Repair(kPausedTor) : pod.hosts.SetReading(kSlowHost, true);
+    pod.hosts.SetReading(kSlowHost, true);
     EXPECT_TRUE(pod.WaitUntilDelivered());
   }
+}
+
+TEST(RetentionTest, FlowThatEndedAtTheStallCostsAStalledHostNoPacket) {
+  TestPod pod;
+  pod.hosts.Send(0, kHealthyHost, 1);
+  pod.hosts.SetReading(kSlowHost, false);
+  pod.hosts.Send(0, kSlowHost, 6000);
+  pod.fabric.RunFor(10 * kHoldTimeout);
+  pod.hosts.SetReading(kSlowHost, true);
+  EXPECT_TRUE(pod.WaitUntilDelivered());
+}
+
+TEST(RetentionTest, SilentRackLosesNothingUntilItWouldPauseThePort) {
+  TestPod pod;
+  pod.Begin(kPausedTor);
+  // More than the link carries in hold_timeout.
+  pod.hosts.Send(0, kSlowHost, 1800);
+  pod.fabric.RunFor(10 * kHoldTimeout);
+  pod.Repair(kPausedTor);
+  EXPECT_TRUE(pod.WaitUntilDelivered());
+}
+
+// The link carries the 6000 packets in 7.3 times hold_timeout.
+TEST(RetentionTest, NewFlowDoesNotWaitForASilentRack) {
+  TestPod pod;
+  pod.fabric.RunFor(2 * kHoldTimeout);
+  pod.Begin(kPausedTor);
+  pod.hosts.Send(0, kSlowHost, 6000);
+  pod.hosts.Send(0, kHealthyHost, 1);
+  EXPECT_TRUE(pod.WaitForHealthyHost(8 * kHoldTimeout));
+}
+
+// A stream cannot show it; see journal/space-behind-a-paused-port.md.
+TEST(KnownIssueTest, NewFlowDoesNotWaitForAStalledHost) {
+  TestPod pod;
+  pod.fabric.RunFor(2 * kHoldTimeout);
+  pod.hosts.SetReading(kSlowHost, false);
+  pod.hosts.Send(0, kSlowHost, 3500);
+  pod.hosts.Send(0, kHealthyHost, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pod.WaitForHealthyHost(6 * kHoldTimeout)), "Healthy");
+  EXPECT_TRUE(pod.WaitForHealthyHost((kRetentionHoldTimeouts - 3) * kHoldTimeout));
+}
+
+TEST(RetentionTest, SparseFlowGoesOnBesideSeveralStalledHosts) {
+  for (const bool is_tor_paused : {false, true}) {
+    SCOPED_TRACE(is_tor_paused);
+    TestPod pod(1, "hold_buffer=100");
+    const auto send_to_slow_hosts = [&](int round_count) {
+      for (int index = 0; index < 2 * round_count; ++index)
+        pod.hosts.Send(0, kSlowHost + index % 2, 1);
+    };
+    pod.hosts.Send(0, kHealthyHost, 1);
+    send_to_slow_hosts(10);
+    ASSERT_TRUE(pod.WaitUntilDelivered());
+    if (is_tor_paused) pod.Begin(kPausedTor);
+    for (const HostIndex host : {kSlowHost, kSlowHost + 1}) pod.hosts.SetReading(host, false);
+    send_to_slow_hosts(380);
+    pod.hosts.Send(0, kHealthyHost, 1);
+    EXPECT_TRUE(pod.WaitForHealthyHost(3 * kHoldTimeout));
+  }
+}
+
+TEST(RetentionTest, OtherFlowGoesOnAfterARestartWithAFullPort) {
+  for (const bool is_tor_paused : {false, true}) {
+    SCOPED_TRACE(is_tor_paused);
+    TestPod pod(1, "hold_buffer=100");
+    is_tor_paused ? pod.Begin(kPausedTor) : pod.hosts.SetReading(kSlowHost, false);
+    pod.hosts.Send(0, kHealthyHost, 1);
+    pod.hosts.Send(0, kSlowHost, 750);
+    pod.hosts.Send(0, kHealthyHost, 1);
+    pod.fabric.RunFor(9 * kHoldTimeout / 10);
+    pod.fabric.Inject("restart", "tor-0-0");
+    EXPECT_TRUE(pod.WaitForHealthyHost(3 * kHoldTimeout));
+  }
+}
+
+TEST(RetentionTest, RestartOfItsNeighborsDoesNotProlongABriefDeathOfASilentTor) {
+  TestPod pod;
+  pod.Begin(kPausedTor);
+  pod.hosts.Send(0, kSlowHost, 10);
+  pod.fabric.RunFor(2 * kHoldTimeout);
+  pod.fabric.Inject("kill", "tor-0-1");
+  for (const char* name : {"agg-0-0", "agg-0-1"}) pod.fabric.Inject("restart", name);
+  pod.fabric.RunFor(kHoldTimeout / 2);
+  pod.fabric.Inject("restart", "tor-0-1");
+  EXPECT_TRUE(pod.WaitUntilDelivered());
 }
 
 TEST(RetentionTest, PortWhoseDestinationsAreAllSilentGetsBackpressure) {
