@@ -3,8 +3,10 @@
 - **Found by:** an independent tester, a model. One address sent fragmented IPv4 UDP to two rails of a server, and one rail's ToR was paused for 0.1 s.
 - **Symptom:** 14 to 17 datagrams were lost in 20 pauses. Every fragment counted as delivered.
 - **Cause:** Linux counts the fragments of a source address on all interfaces together, and discards a datagram after 64 others.
-- **Not fixed, because no design can.** A TAP device takes one fragment in each write, and a ToR can stop between two writes for any time. The server then has part of a datagram, and only that ToR can give it the rest. If the other rail delivers 64 of the source's fragments meanwhile, the datagram is lost.
+- **Not fixed.** The first argument was that no design can. A TAP device takes one fragment in each write, and a ToR can stop between two writes for any time. The server then has part of a datagram, and only that ToR can give it the rest. If the other rail delivers 64 of the source's fragments meanwhile, the datagram is lost.
   If it does not, a stopped ToR stops another rail. A fabric that delivers packets unchanged can only choose between the two.
+
+A second reader, a model, refuted that for a pause by signal. Of 1,000 stops of a writer of 40 frames, 976 split the batch with `write`, and none with one `io_uring_enter`. An egress that writes only complete datagrams, each in one call, would close that window. By reading, the argument still holds for a ToR that loses its core within the call. So this is an open bug, and only partly a physical limit.
 
 | Considered | Objection |
 |---|---|

@@ -70,6 +70,29 @@ def test_stall_of_the_hosts_loses_nothing(
         assert summary["promises"][promise] == "pass"
 
 
+def test_loss_in_a_stall_beyond_the_retention_fails_the_run(
+        make_fabric: Callable[[], Fabric]) -> None:
+    fabric = make_fabric()
+    start_graph(
+        fabric,
+        settings={"probe_period": "10ms", "hold_timeout": "500ms"},
+        defaults={"link_rate": "1Mbit", "host_link_rate": "10Mbit"},
+    )
+    flows = write_file(fabric, "input.csv", HEADER + "a,0,0,1,700000,,,,\n")
+    process = fabric.spawn("run", "--flows", flows, "--output-dir", fabric.directory)
+    try:
+        wait_until(lambda: fabric.get_totals()["accepted"] >= 100)
+        with stop_process(process.pid):
+            wait_until(lambda: fabric.get_totals()["unconfirmed"]["hold_timeout"] > 0)
+        assert process.wait(TIMEOUT_S) == 1
+    finally:
+        process.kill()
+    summary = read_summary(fabric.directory)
+    for promise in ("order", "accounting"):
+        assert summary["promises"][promise] == "fail"
+        assert "traffic hosts did not run" in json.dumps(summary["promise_details"][promise])
+
+
 def forbid_file_growth() -> None:
     signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
     resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))

@@ -233,7 +233,11 @@ LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
     return is_found;
   };
   const std::span<const Interval> crashes = crashes_[loss.source];
-  const bool has_long_outage = has_cause(GetLongOutages(loss.source)[loss.destination]);
+  // A host cannot know that its ToR will return, so it can abandon a flow that has lost nothing.
+  const bool is_abandoned = loss.packet_count == 0 && !has_timeout_loss_[loss.source];
+  const Outages& outages =
+      is_abandoned ? GetOutages(loss.source).host_outages : GetLongOutages(loss.source);
+  const bool has_long_outage = has_cause(outages[loss.destination]);
   // The delay of the news takes a search of the fabric, and adds nothing to such an outage.
   const std::vector<Interval> deaths =
       is_last_covered ? deaths_[loss.destination] : ListDeathsSeenBySource(loss);
@@ -286,7 +290,7 @@ OutageLog::Outages OutageLog::FindOutages(RackId source, bool ignores_own_downti
 
 const OutageLog::SourceOutages& OutageLog::GetOutages(RackId source) {
   const auto [entry, is_new] = source_outages_.try_emplace(source);
-  auto& [outages, long_outages] = entry->second;
+  auto& [outages, host_outages, long_outages] = entry->second;
   if (!is_new) return entry->second;
 
   outages = FindOutages(source, /*ignores_own_downtime=*/false);
@@ -295,17 +299,18 @@ const OutageLog::SourceOutages& OutageLog::GetOutages(RackId source) {
                             std::ranges::any_of(path_changes_, [&](const auto& change) {
                               return IsFaultOfProcess(change.first, source);
                             });
+  host_outages = outages;
   long_outages = has_returned ? FindOutages(source, /*ignores_own_downtime=*/true) : outages;
   const Duration convergence_time = kFailoverPeriods * evidence_.probe_period();
   // A ToR dates an outage from the last datagram before it, and a run can end as the ToR gives up.
   const Duration run_end = evidence_.fabric.duration + convergence_time + clock_error_;
-  for (std::vector<Interval>& intervals : long_outages) {
-    std::erase_if(intervals, [&](const Interval& interval) {
-      const Duration duration_without_path =
-          std::min(interval.end - convergence_time, run_end) - interval.begin;
-      return duration_without_path < evidence_.GetHoldTimeout(source, interval);
-    });
-  }
+  const auto is_short = [&](const Interval& interval) {
+    const Duration duration_without_path =
+        std::min(interval.end - convergence_time, run_end) - interval.begin;
+    return duration_without_path < evidence_.GetHoldTimeout(source, interval);
+  };
+  for (std::vector<Interval>& intervals : host_outages) std::erase_if(intervals, is_short);
+  for (std::vector<Interval>& intervals : long_outages) std::erase_if(intervals, is_short);
   return entry->second;
 }
 

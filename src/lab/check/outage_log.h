@@ -64,6 +64,8 @@ class OutageLog {
   struct SourceOutages {
     // Those of any length.
     Outages outages;
+    // Those of hold_timeout, with and without the downtime of a source ToR that kept its packets.
+    Outages host_outages;
     Outages long_outages;
   };
 

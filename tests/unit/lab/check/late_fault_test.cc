@@ -53,6 +53,21 @@ TEST(SourceDowntimeTest, ExemptsALossOnlyInTheResultOfAnEarlierRelease) {
   }
 }
 
+TEST(SourceDowntimeTest, HostMayAbandonAFlowThatHasLostNothingOnlyInALongOne) {
+  for (const int period_count : {400, 600}) {
+    ScriptedRun run;
+    run.info.keeps_packets_after_downtime = true;
+    run.Start();
+    SenderRecord& record = run.records.senders[run.AddCompletedFlow(kInterPodFlow)];
+    record.state = FlowState::kIncomplete;
+    record.finish = kNoTime;
+    run.Inject("pause", "tor-0-0");
+    run.Advance(period_count);
+    run.Inject("resume", "tor-0-0");
+    EXPECT_EQ(run.Finish().HasBrokenPromise(), period_count == 400);
+  }
+}
+
 TEST_F(LateFaultTest, DeadDestinationHasNotLostItsState) {
   run.LosePacket(0, LossReason::kEgressRestart);
   run.Inject("kill", "tor-1-0");
