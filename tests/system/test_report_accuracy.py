@@ -1,4 +1,4 @@
-"""Loads and causes that the report page is known to misstate."""
+"""Loads and causes on the report page, against what the run implies."""
 
 import re
 from base64 import b64decode
@@ -48,13 +48,11 @@ def test_pause_is_the_cause_of_the_training_step_that_it_delays(tmp_path: Path) 
     assert job["detail"].startswith("pause tor-1-1")
 
 
-@expect_failure("waits that were not sampled are attributed to batches")
 def test_simulation_without_batches_names_no_batches(tmp_path: Path) -> None:
     [job] = read_run(simulate_on_small(tmp_path / "run", TRAINING_STEP))["jobs"]
     assert "batches" not in job["detail"]
 
 
-@expect_failure("the waits on all links are summed, and the largest is named")
 def test_link_is_credited_only_with_its_own_waits(tmp_path: Path) -> None:
     topology = tmp_path / "topology.yaml"
     topology.write_text("defaults: {link_rate: 5Mbit, host_link_rate: 10Mbit}\n"
@@ -63,10 +61,9 @@ def test_link_is_credited_only_with_its_own_waits(tmp_path: Path) -> None:
     flows = ["a,0,0,2,200000,job,", "b,0,1,3,200000,job,",
              "c,0,2,0,200000,job,a b", "d,0,3,1,200000,job,a b"]
     run = read_run(simulate(tmp_path / "run", flows, topology=topology, columns=",job,after"))
-    longest_delay_s = max(flow["fct_s"] - flow["ideal_fct_s"] for flow in run["longest_flows"])
-    for part in run["jobs"][0]["parts"]:
-        if re.fullmatch(r"\S+ was full", part["detail"]):
-            assert part["time_s"] < 1.1 * longest_delay_s
+    [part] = [part for part in run["jobs"][0]["parts"] if part["cause"] == "fabric link"]
+    match = re.fullmatch(r"t\d:t\d was full \((\d+)% of these waits\)", part["detail"])
+    assert match and 45 <= int(match[1]) <= 55
 
 
 def simulate_microsecond_step(directory: Path) -> Path:

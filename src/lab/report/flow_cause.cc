@@ -111,8 +111,8 @@ FlowCause CauseFinder::DescribeParts(const DelayParts& parts, Duration ideal_tim
 
   FlowCause cause{CauseKind::kSize, "within 10% of its time alone on the fabric"};
   for (const auto& [key, group] : groups) {
-    const DelayKey& main_key =
-        std::ranges::max_element(group.parts, {}, &DelayParts::value_type::second)->first;
+    const auto& [main_key, main_time] =
+        *std::ranges::max_element(group.parts, {}, &DelayParts::value_type::second);
     std::string detail = DescribeSite(main_key.site, flow);
     if (key.second != nullptr) {
       constexpr auto kSuffixes = std::to_array<std::string_view>(
@@ -120,6 +120,8 @@ FlowCause CauseFinder::DescribeParts(const DelayParts& parts, Duration ideal_tim
       detail = fmt::format("{}; {}{}", DescribeFault(*key.second), detail,
                            kSuffixes[static_cast<size_t>(main_key.attribution)]);
     }
+    const double main_percent = 100 * ToSeconds(main_time) / ToSeconds(group.time);
+    if (main_percent < 99) detail += fmt::format(" ({:.0f}% of these waits)", main_percent);
     cause.parts.push_back({key.first, group.time, std::move(detail)});
   }
   if (is_slow && !cause.parts.empty()) {
@@ -144,8 +146,7 @@ std::string CauseFinder::DescribeSite(const WaitSite& site, const FlowResult& fl
   };
   const auto get_rack = [&] { return GetHostLocation(topology, site.location).rack; };
   const auto describe = [&]() -> std::string {
-    if (site.kind == CauseKind::kShortWaits)
-      return "in waits too short to be sampled, such as those for batches";
+    if (site.kind == CauseKind::kShortWaits) return "in waits too short to be sampled";
     switch (site.wait_kind) {
       case WaitKind::kPortPause:
         return fmt::format("the buffer of host {} at its ToR was full", site.location);
