@@ -7,14 +7,13 @@ Every bug that was known in 0.5.0, or that independent testers, all models, have
 - **Impossible** gives the argument. It is *checked* if a model other than its author has read and accepted it.
 - **Open** and **partly fixed** say what was tried, and name the expected failure if there is one.
 
-Of 207 rows, 98 are fixed, 21 partly fixed, 69 open, 10 impossible and 9 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
+Of 212 rows, 103 are fixed, 23 partly fixed, 68 open, 9 impossible and 9 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
 
 | Label | Bug | Outcome | Evidence |
 |---|---|---|---|
-| CHECK-EXPIRY | One earlier packet to another host lets a full port drop for a live, stalled host | Open | New in 0.6.0. The ToR infers another flow from its last two deliveries. Not attempted |
-| CHECK-EXPIRY | A neighbor's restart makes a paused ToR's earlier silence count as its death | Open | New in 0.6.0. Not attempted |
-| CHECK-EXPIRY | A healthy flow waits 12 H behind a silent rack: if it starts late, beside two silent hosts, or after a restart. `netns delete` refuses as long | Open | New in 0.6.0. The same inference. Not attempted |
-| PORTS-1, PORTS-2 | A host's UDP on a flooding bridge is dropped or reordered | Open | New in 0.6.0: a flooded copy has no socket. Not attempted |
+| CHECK-EXPIRY-1 | A reconnecting client that reads is given up | Open | New in 0.6.0, by the fix of K36. Not attempted |
+| PORTS-1, PORTS-2, PORTS-4 | UDP behind a bridge that floods or filters is dropped or reordered | Open | New in 0.6.0: such a packet has no socket. Not attempted |
+| HOSTS-10 | A paused rail costs a server's fragmented datagram | Open | A second model refuted the proof that no design avoids it. `test_paused_rail_loses_no_fragmented_datagram` ([entry](bugs/paused-rail-spreads-datagram.md)) |
 | CORE2-4 | A wipe loses packets that the ToR had discarded for an absent host | Open | It needs a seal at each disconnection; not built. `WipeLosesNoPacketThatItsTorHadDiscardedForAnAbsentHost` |
 | HOSTS-4 | A moved `taps` device drops its first packets | Partly fixed | `test_device_that_is_moved_up_keeps_its_first_packets_and_regains_its_qdiscs`. Open beside a paused ToR ([entry](bugs/moved-device-drops-first-packets.md)) |
 | K13 | `netns delete` loses traffic in progress | Partly fixed | `test_backlog_that_outlasts_hold_timeout_arrives`. Open under reverse-path filtering or without a route; the rest of a run toward the host stays `unread` ([entry](bugs/frames-between-netns-steps.md)) |
@@ -33,7 +32,6 @@ Of 207 rows, 98 are fixed, 21 partly fixed, 69 open, 10 impossible and 9 no bug.
 | K22 | A ToR on two machines serves each side of a partition | Open | A partitioned instance looks dead (checked), but a majority rule was not built |
 | K66 | A host can send from a revoked address until its pending input is read | Open | Not attempted |
 | K16, J2 | Packets sent to an unreachable ToR do not follow their prefix | Impossible | The sender cannot tell a lost copy from a written one, so resending could repeat it (checked). J2's packet whose prefix moves twice was not examined |
-| HOSTS-10 | A paused rail costs a server's fragmented datagram | Impossible | Either the other rail goes on or a stopped ToR stops it (not checked) ([entry](bugs/paused-rail-spreads-datagram.md)) |
 | K10 | A host pauses within a datagram while it sends other fragments | Impossible | [Until it continues, it looks like a lone fragment](fragments-across-classes.md#limits) (checked). The timeout, now 500 ms, is a choice |
 | K7 | An unannounced MAC address loses packets | Impossible | No ToR can know of it (checked). The bound fell from 1 s to 0.1 s for hosts that answer ARP ([entry](bugs/stream-client-changes-mac-address.md)) |
 | K9 | A ToR dies with both port holders | Impossible | Frames cannot outlive every holder of their descriptor (checked). The number of holders is a choice |
@@ -42,6 +40,8 @@ Of 207 rows, 98 are fixed, 21 partly fixed, 69 open, 10 impossible and 9 no bug.
 | J10 | A memory limit above the cgroup namespace gets a ToR killed | Impossible | The ToR's inputs are the same without the limit (not checked) ([entry](bugs/inherited-mounts.md)) |
 | K3 | A TAP port drops what it cannot pause, TCP without ECN, and all on an existing device | Fixed, apart from packets without a socket | `test_sockets_of_a_device_that_existed_before_lose_nothing`, `DelayMarksEcnCapableFramesAndDropsNone`. A finite queue overflows if its sender cannot be paused (checked) ([entry](bugs/existing-tap-device-is-never-paused.md)) |
 | K5, LIMITS-2 | A ToR gives up its packets after a long downtime or a slow start; a paused one's are given up | Fixed | `TorDeliversWhatItHeldHoweverLongItWasAway`, `SilentRackGetsItsPacketsAfterTenTimesHoldTimeout`. A destination that is gone for H, or silent for 12 H, [still loses them](expiry-permits-a-drop.md) |
+| CHECK-EXPIRY-2 | One earlier packet to another host lets a full port drop for a live, stalled host | Fixed | `FlowThatEndedAtTheStallCostsAStalledHostNoPacket` ([entry](bugs/full-port-hides-other-flow.md)) |
+| CHECK-EXPIRY-3 | A neighbor's restart makes a paused ToR's earlier silence count as its death | Fixed | `RestartOfItsNeighborsDoesNotProlongABriefDeathOfASilentTor` |
 | K6, K15 | A starved host, or a link that loses over 99%, is given up | Fixed | Up to 12 H: `test_stall_of_the_hosts_loses_nothing`, `SilentRackGetsItsPacketsAfterTenTimesHoldTimeout` ([entry](bugs/starvation-gives-packets-up.md)) |
 | J7, J8, J13, J16 | The RTNL lock, a long recovery, short connections or a slow ARP retry outlast H | Fixed, not rerun | They now count as silence, not as absence ([entry](bugs/starvation-gives-packets-up.md)) |
 | K11 | Without privileges, short carrier losses merge into one outage | Partly fixed | That is now silence, so packets wait (not rerun). The session still ends, which is impossible to avoid only behind a router (checked) ([entry](bugs/carrier-losses-merge.md)) |
@@ -97,6 +97,7 @@ Of 207 rows, 98 are fixed, 21 partly fixed, 69 open, 10 impossible and 9 no bug.
 | J9 | A full ZFS raises SIGBUS | Fixed, not rerun | `test_up_maps_no_file_on_an_overlay_of_zfs` injects the results; no real ZFS |
 | K83, J47 | A loss beside a stall or a partition gives `not_exercised` | Fixed | `LossInAStallFailsAndNamesOnlyALongStallOfTheDestination`, `LossInAPartitionFailsAndNamesItOnlyIfItCutAllPathsForTheHoldTimeout`; [the options](loss-verdicts.md) |
 | J46, CHECK-RUNS-4 | Frames from before a run hide a loss, or fail a correct run | Fixed | `EarlierFramesBesideUnreadOnesHideNoLoss`, `EarlierFramesMayBeGivenUpOnlyInALoggedOutage` |
+| CHECK-EXPIRY-4 | `run` fails `order` after a long pause of a source ToR | Fixed | `HostMayAbandonAFlowThatHasLostNothingOnlyInALongOne` |
 | J44 | A killed command's link fault is in no result | Partly fixed | `CutOfAKilledCommandIsRepaired`. Open if `run` is stopped throughout the fault |
 | K23 | After a wipe, `accounting` misses a lost notice | Open | Notices need a sequence; not built. `WipeHidesNoLossOfAConfirmedNoticeAmongUnconfirmedOnes` |
 | J48 | `failover` does not judge late sends between machines without flows | Open | It needs the clocks' offset; not built. `LateSendsToARemoteHopFailWithoutFlowsBetweenTheMachines` |
@@ -113,16 +114,16 @@ Of 207 rows, 98 are fixed, 21 partly fixed, 69 open, 10 impossible and 9 no bug.
 | PAGE-1, K25, J51 | The report blames a harmless fault, or misses the real one | Open | Not attempted. `test_delay_that_does_not_slow_a_flow_is_not_its_cause` |
 | PAGE-2 | A paused ToR is missing from a step's cause | Open | Not attempted. `test_pause_is_the_cause_of_the_training_step_that_it_delays` |
 | PAGE-3 | Loads are wrong in runs of microseconds | Open | Not attempted. `test_heat_map_shows_a_full_link_in_a_step_of_microseconds` |
-| PAGE-4 | A job's waits on all links are credited to one | Open | Not attempted. `test_link_is_credited_only_with_its_own_waits` |
-| PAGE-5 | Five misleading labels and figures | Open | Not attempted. One has `test_simulation_without_batches_names_no_batches` |
+| PAGE-4 | A job's waits on all links are credited to one | Fixed | `test_link_is_credited_only_with_its_own_waits` |
+| PAGE-5 | Five misleading labels and figures | Partly fixed | `test_simulation_without_batches_names_no_batches`. The other four were not attempted |
 | PAGE-6 | The page's chart does not rescale, and its view and tooltips leave the screen | Open | Not attempted |
-| K32 | A job can end a few percent below `lower_bound_s` | Open | Not attempted |
+| K32 | A job can end a few percent below `lower_bound_s` | Open | Not attempted. 18 simulated pauses, kills and one-way cuts did not show it |
 | K26 | A crash miscounts a host's packets | Fixed | `InterruptedWriteIsCountedInItsClass` |
 | K27, K28 | Without eBPF, or after a kill in a TAP write, a counter is only a bound | Open | The manual states both. Not attempted |
 | K31 | A link exceeds its rate by two batches | Open | Impossible only where probes fill it (checked). Not attempted for classes |
 | K33 | A simulated flow with over 280 MB in flight stays below its rate | Open | The manual states it. Not attempted |
 | K34 | Quantiles of counters are up to 41% too high | Not a bug | That is the documented width of a histogram's bucket |
-| K35 | Two deviations from RFC 1812 | Open | Not attempted |
+| K35 | Two deviations from RFC 1812 | Open | Not attempted. One has `test_broadcast_frame_gets_no_icmp_error` |
 | CORE2-10 | An address in `sources` gets no ICMP error | Fixed | `test_permitted_source_gets_an_error_for_an_absent_host` |
 | CLIENTS-14 | A link capture counts records, not packets | Fixed | `test_slow_reader_of_a_link_gets_or_is_told_of_every_packet` |
 | CLIENTS-10, CLIENTS-15 | CNI chooses a used port; `netns delete` deletes another device | Fixed | `test_port_with_only_a_class_connection_is_not_free`, `test_delete_leaves_another_device_with_the_index_of_the_port` |
@@ -161,6 +162,10 @@ Of 207 rows, 98 are fixed, 21 partly fixed, 69 open, 10 impossible and 9 no bug.
 | K42 | Probes alone exceed the underlay | Open | [Six variants were tried](control-budget.md#the-underlay); the one that delivers breaks failover. `SaturatedUnderlayCarriesDataBesideTheProbes` |
 | J41, J34, K52 | A saturated, policed or deeply queued underlay takes links down, or causes resends and gaps | Open | Not attempted. The first has `UnderlayThatCarriesAnEighthOfTheLoadKeepsItsLinksUp` |
 | Campaign | A slow switch's heartbeats fill a shallow queue | Open | One reordering of the sends changed nothing ([entry](bugs/heartbeats-fill-shallow-queue.md)) |
+| PORTS-3 | A client that reconnects often stops its ToR | Open | New in 0.6.0, by the fix of K8. Not attempted |
+| CHECK-EXPIRY-5, CHECK-EXPIRY-8 | A new flow waits 12 H behind a full port | Partly fixed | For a silent rack: `NewFlowDoesNotWaitForASilentRack`. Open for a connected host that does not read: [a rule must delay this flow or drop a lone one's packets](space-behind-a-paused-port.md#problem) (not checked). `NewFlowDoesNotWaitForAStalledHost` |
+| CHECK-EXPIRY-6, CHECK-EXPIRY-7, CHECK-EXPIRY-9 | A running flow waits 12 H beside two silent hosts or after a restart, and so does `netns delete` | Fixed | `SparseFlowGoesOnBesideSeveralStalledHosts`, `OtherFlowGoesOnAfterARestartWithAFullPort`, `test_namespace_with_packets_for_a_stalled_destination_is_deleted` |
+| CHECK-EXPIRY | A source ToR that restarts every 4 H never gives a paused rack up | Open | Not attempted |
 | K36 | A reconnecting client is never given up | Fixed | `HostThatKeepsClosingWithUnreadFramesStopsNoOtherFlow` |
 | K37 | A backlog at the memory limit stops all hosts | Fixed | `test_backlog_at_the_memory_limit_stops_no_other_host` |
 | K38 | A slow destination stops its stream connection | Impossible | [The ToR must store without a bound, drop, or stop reading](physical-limits.md#limits) (checked) |
@@ -178,7 +183,7 @@ Of 207 rows, 98 are fixed, 21 partly fixed, 69 open, 10 impossible and 9 no bug.
 | CHECK-RUNS-1, CHECK-RUNS-2 | Lone fragments starve another connection; bulk fragments take the control class | Fixed | `WaitsForIncompleteDatagramsDoNotFollowEachOther`, `FragmentsNeverTakeAHigherClassAndWaitForFewChanges` |
 | CHECK-RUNS-3 | Control fragments wait behind bulk ones | Open | New in 0.6.0, as [the cost of their order](fragments-across-classes.md#cost). `ControlFragmentsPassABacklogOfCompleteBulkDatagrams` |
 | CORE-10 | Low classes miss their share of a slow link | Fixed | `LowClassesGetTheirMinimumSharesOfSlowLinks` |
-| J29 | A class with 1% of a slow link waits seconds for its first turn | Open | Not attempted |
+| J29 | A class with 1% of a slow link waits seconds for its first turn | Open | Not attempted. `test_small_packet_gets_its_minimum_share_of_a_slow_link` |
 | CORE-11 | Runs take a shared uplink | Fixed | `ChannelsGetEqualBytesOfAFullUplinkWhateverTheirRecordsSizes` |
 | HOSTS-7, USERS-4, USERS-5 | A TCP backlog stops all of its host's TCP | Partly fixed | `test_tcp_backlog_for_a_slow_destination_stops_no_other_tcp`. Open from nine such destinations on |
 | CLIENTS-9 | An ICMP backlog delays all ICMP | Fixed | `IcmpForAnotherDestinationTakesAnotherQueue` |

@@ -6,7 +6,7 @@
 - **Not fixed.** The first argument was that no design can. A TAP device takes one fragment in each write, and a ToR can stop between two writes for any time. The server then has part of a datagram, and only that ToR can give it the rest. If the other rail delivers 64 of the source's fragments meanwhile, the datagram is lost.
   If it does not, a stopped ToR stops another rail. A fabric that delivers packets unchanged can only choose between the two.
 
-A second reader, a model, refuted that for a pause by signal. Of 1,000 stops of a writer of 40 frames, 976 split the batch with `write`, and none with one `io_uring_enter`. An egress that writes only complete datagrams, each in one call, would close that window. By reading, the argument still holds for a ToR that loses its core within the call. So this is an open bug, and only partly a physical limit.
+A second reader, a model, refuted that for a pause by signal. Of 1,000 stops of a writer of 40 frames, 976 split the batch with `write`, and none with one `io_uring_enter`. An egress that writes only complete datagrams, each in one call, would close that window. By reading, the argument still holds for a ToR that loses its core within the call. So this is an open bug, and only partly a physical limit. Its expected failure is `test_paused_rail_loses_no_fragmented_datagram`.
 
 | Considered | Objection |
 |---|---|

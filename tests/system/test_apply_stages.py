@@ -193,6 +193,33 @@ def test_added_host_has_no_counts_of_a_removed_one(make_fabric: MakeFabric) -> N
     assert_delivery(peer, client)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="only a running ToR resets the counters of a port")
+def test_host_that_is_added_to_a_dead_tor_has_no_counts(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric(), **LARGER_LAST_RACK)
+    client = fabric.connect_host(2)
+    assert_delivery(client, fabric.connect_host(0))
+    client.close()
+    wait_until(lambda: not fabric.query("status")["hosts"][2]["is_connected"])
+    apply_graph(fabric)
+    fabric.run("fault", "kill", "tor-1")
+    apply_graph(fabric, **LARGER_LAST_RACK)
+    if frame_count := fabric.query("stats")["hosts"][2]["sent_frames"]:
+        pytest.fail(f"the added host has sent_frames={frame_count}")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="status does not ask the port holders")
+def test_status_shows_the_connected_host_of_a_dead_tor(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric())
+    clients = fabric.connect_host(0), fabric.connect_host(1)
+    assert_delivery(*clients)
+    fabric.run("fault", "kill", "tor-1")
+    status = json.loads(fabric.run("status", "--json", expected_status=None).stdout)
+    if not status["hosts"][1]["is_connected"]:
+        pytest.fail("is_connected is false")
+
+
 def test_dead_switch_has_no_queue_in_any_class(make_fabric: MakeFabric) -> None:
     fabric = start_graph(make_fabric(), switches={"tor-0": 1, "tor-1": 1, "agg-0": 0},
                          links=["tor-0:agg-0", "agg-0:tor-1"])

@@ -1,11 +1,11 @@
-"""The balance promise in simulated fabrics whose flows do not all have the same paths."""
+"""How simulated fabrics divide their links among flows with different paths or classes."""
 
 from pathlib import Path
 from typing import Sequence
 
 import pytest
 
-from flow_runs import read_summary
+from flow_runs import read_flows, read_summary
 from test_report import simulate
 
 
@@ -54,3 +54,15 @@ def test_full_detour_overflows_to_a_degraded_one(tmp_path: Path) -> None:
     flows = [f"f{host},0,{host},{4 + host},1400000,1120000," for host in range(4)]
     faults = ["0,set-loss,degraded:right,15%", "1.5,cut,left:right,"]
     assert judge_balance(tmp_path, topology, flows, faults) == "pass"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a class earns a quantum of 4 KB before its first turn")
+def test_small_packet_gets_its_minimum_share_of_a_slow_link(tmp_path: Path) -> None:
+    topology = tmp_path / "topology.yaml"
+    topology.write_text("defaults: {link_rate: 2Mbit}\nclasses: {bulk: {min_share: 1%}}\n"
+                        "switches: [{name: t0, hosts: 2}, {name: t1, hosts: 2}]\nlinks: [t0:t1]\n")
+    flows = ["training,0,0,2,1500000,AF41", "bulk,0.5,1,3,16,AF11"]
+    directory = simulate(tmp_path / "run", flows, topology=topology, columns=",dscp")
+    # Its record of about 90 bytes needs 36 ms at 1% of the link.
+    assert float(read_flows(directory)["bulk"]["fct_s"]) < 0.5
