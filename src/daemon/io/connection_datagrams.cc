@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kReassemblyDistance = 64;
 constexpr size_t kMaxDatagramCount = kTrafficClassCount * kReassemblyDistance;
 // At most a tenth of the time is spent in waits that time out.
-constexpr Duration kIncompleteDuration = 10 * kFragmentTimeout;
+constexpr Duration kTimeoutRefillInterval = 10 * kFragmentTimeout;
 
 size_t GetOffset(IpPacket fragment) {
   return size_t{8} *
@@ -28,13 +28,13 @@ TrafficClass ConnectionDatagrams::FindAwaitedConnection(TrafficClass connection,
                                                         size_t destination) const {
   std::optional<size_t> own_count;
   for (const Datagram& datagram : datagrams_) {
-    if (datagram.connection == connection)
+    if (datagram.connection == connection && datagram.state == State::kAwaited)
       own_count = std::max(own_count.value_or(0), datagram.overtaking_count);
   }
   const uint64_t hash = FragmentInfo(fragment).datagram_hash;
   const auto awaited = std::ranges::find_if(datagrams_, [&](const Datagram& datagram) {
     // Two sockets can use one identification, and the receiver would mix their datagrams.
-    return datagram.destination == destination &&
+    return datagram.state == State::kAwaited && datagram.destination == destination &&
            (!own_count || datagram.overtaking_count > *own_count) &&
            (datagram.overtaking_count >= kMaxOvertakingCount || datagram.hash == hash);
   });
@@ -49,7 +49,11 @@ std::vector<ConnectionDatagrams::Datagram>::iterator ConnectionDatagrams::FindDa
 }
 
 void ConnectionDatagrams::AddDatagram(const Datagram& datagram) {
-  if (datagrams_.size() == kMaxDatagramCount) datagrams_.erase(datagrams_.begin());
+  if (datagrams_.size() == kMaxDatagramCount) {
+    const auto unawaited = std::ranges::find_if(
+        datagrams_, [](const Datagram& other) { return other.state != State::kAwaited; });
+    datagrams_.erase(unawaited != datagrams_.end() ? unawaited : datagrams_.begin());
+  }
   datagrams_.push_back(datagram);
 }
 
@@ -66,8 +70,11 @@ void ConnectionDatagrams::RecordFrame(TrafficClass connection, std::optional<IpP
   const auto datagram = FindDatagram(connection, info.datagram_hash);
   Datagram next{info.datagram_hash, destination, connection};
   if (datagram != datagrams_.end()) {
-    next.taken_size = datagram->taken_size;
-    next.total_size = datagram->total_size;
+    // A first fragment after a timeout is of another datagram with the same identification.
+    if (datagram->state != State::kTimedOut || !info.is_first) {
+      next.taken_size = datagram->taken_size;
+      next.total_size = datagram->total_size;
+    }
     datagrams_.erase(datagram);
   }
   std::erase_if(datagrams_, [](const Datagram& other) {
@@ -98,15 +105,25 @@ void ConnectionDatagrams::Reopen(TrafficClass connection, IpPacket fragment, siz
 }
 
 bool ConnectionDatagrams::Expire(TrafficClass connection, bool has_unread_frame, TimePoint now) {
-  TimePoint& end_time = incomplete_end_times_[connection];
-  const size_t count = std::erase_if(datagrams_, [&](const Datagram& datagram) {
-    if (datagram.connection != connection) return false;
-    if (now < end_time) return !has_unread_frame || datagram.frame_count > 0;
-    return now - datagram.time >= kFragmentTimeout &&
-           (!has_unread_frame || datagram.frame_count >= kReassemblyDistance);
-  });
-  if (count > 0) end_time = now + kIncompleteDuration;
-  return count > 0;
+  TimePoint& refill_time = refill_times_[connection];
+  const bool has_budget = refill_time <= now + kTimeoutRefillInterval;
+  bool has_ended_wait = false;
+  for (Datagram& datagram : datagrams_) {
+    if (datagram.connection != connection || datagram.state == State::kTimedOut) continue;
+    const State old_state = datagram.state;
+    if (now - datagram.time >= kFragmentTimeout &&
+        (!has_unread_frame || datagram.frame_count >= kReassemblyDistance)) {
+      datagram.state = State::kTimedOut;
+      const TimePoint start_time = datagram.time;
+      refill_time = std::max(
+          refill_time, std::clamp(refill_time, start_time, start_time + kTimeoutRefillInterval) +
+                           kTimeoutRefillInterval);
+    } else if (!has_budget && (!has_unread_frame || datagram.frame_count > 0)) {
+      datagram.state = State::kNotAwaited;
+    }
+    has_ended_wait |= old_state == State::kAwaited && datagram.state != State::kAwaited;
+  }
+  return has_ended_wait;
 }
 
 }  // namespace suvi

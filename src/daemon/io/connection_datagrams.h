@@ -32,12 +32,16 @@ class ConnectionDatagrams {
                    TimePoint now);
   // For an unread later fragment of a datagram that the port began before it had this object.
   void Reopen(TrafficClass connection, IpPacket fragment, size_t destination, TimePoint now);
-  // Forgets the datagrams that `connection` has not continued within kFragmentTimeout, unless that
-  // may be because the port has not read it. Returns whether there were any. So that such waits
-  // cannot follow each other, a connection that has lately left one incomplete gets no timeout.
+  // Stops waiting for the datagrams that `connection` has not continued within kFragmentTimeout,
+  // unless that may be because the port has not read it. Returns whether there were any. So that
+  // such waits cannot follow each other, there are none while the connection exceeds its budget of
+  // timeouts.
   bool Expire(TrafficClass connection, bool has_unread_frame, TimePoint now);
 
  private:
+  // A datagram stays listed in each state, so that a later fragment can still complete it.
+  enum class State : uint8_t { kAwaited, kNotAwaited, kTimedOut };
+
   struct Datagram {
     uint64_t hash = 0;
     size_t destination = 0;
@@ -51,6 +55,7 @@ class ConnectionDatagrams {
     size_t frame_count = 0;
     size_t own_fragment_count = 0;
     size_t overtaking_count = 0;
+    State state = State::kAwaited;
   };
 
   std::vector<Datagram>::iterator FindDatagram(TrafficClass connection, uint64_t hash);
@@ -58,8 +63,8 @@ class ConnectionDatagrams {
 
   // By the time of their latest fragment.
   std::vector<Datagram> datagrams_;
-  // Until then, the connection has lately left a datagram incomplete.
-  PerClass<TimePoint> incomplete_end_times_ = {};
+  // Each connection has a token bucket of two timeouts, which is full again at this time.
+  PerClass<TimePoint> refill_times_ = {};
 };
 
 }  // namespace suvi

@@ -131,6 +131,27 @@ class TwoConnectionsTest : public StreamHostPortTest {
     return ids;
   }
 
+  // The bulk connection pauses within a datagram, beside a backlog of the other connection.
+  // Returns the number of fragments that pass the datagram.
+  size_t MeasurePausedDatagram(uint16_t id, Duration time) {
+    SendFragments(bulk_client_, 8, id, 0, 1);
+    ReadIds(kAllClasses, time);
+    SendOtherDatagrams();
+    const size_t distance = ReadIds(kAllClasses, time).size();
+    SendFragments(bulk_client_, 8, id, 1);
+    ReadIds(kAllClasses, time);
+    return distance;
+  }
+  // Takes 500 ms.
+  void ExpireLoneFragment(uint16_t id, Duration time) {
+    SendFragments(bulk_client_, 8, id, 0, 1);
+    ReadIds(kAllClasses, time);
+    SendOtherDatagrams();
+    ReadIds(kAllClasses, time);
+    ReadIds(kAllClasses, time + std::chrono::milliseconds(500));
+    ASSERT_EQ(port.GetMaxUnreadSize(), 0);
+  }
+
   // Of all frames that ReadIds has read.
   std::vector<int> dscp_values_;
   const FileDescriptor client_ = ConnectClient(path);
@@ -192,7 +213,24 @@ TEST_F(TwoConnectionsTest, WaitsForIncompleteDatagramsDoNotFollowEachOther) {
     ReadIds(kAllClasses, time);
     SendOtherDatagrams();
     ReadIds(kAllClasses, time);
-    EXPECT_EQ(port.GetMaxUnreadSize() > 0, round < 3) << round;
+    EXPECT_EQ(port.GetMaxUnreadSize() > 0, round < 4) << round;
+  }
+}
+
+TEST_F(TwoConnectionsTest, DatagramsAreStillAwaitedAfterOneLoneFragment) {
+  ExpireLoneFragment(100, {});
+  for (uint16_t second = 1; second < 20; ++second)
+    EXPECT_EQ(MeasurePausedDatagram(100 + second, std::chrono::seconds(second)), 8) << second;
+}
+
+TEST_F(TwoConnectionsTest, DatagramsAreAwaitedAgainOnceTheLoneFragmentsHaveEnded) {
+  for (uint16_t second = 0; second < 4; ++second)
+    ExpireLoneFragment(50 + second, std::chrono::seconds(second));
+  for (uint16_t second = 4; second < 20; ++second) {
+    const size_t distance = MeasurePausedDatagram(100 + second, std::chrono::seconds(second));
+    if (second >= 10) {
+      EXPECT_EQ(distance, 8) << second;
+    }
   }
 }
 
