@@ -29,25 +29,42 @@ std::vector<HeldFragments::Flow>::iterator HeldFragments::FindFlow(const FlowKey
   return std::ranges::find(flows_, key, [](const Flow& flow) { return flow.fragments[0].key; });
 }
 
-HeldFragments::Fragments HeldFragments::Add(Fragment fragment, IpPacket packet,
-                                            bool begins_datagram, size_t destination) {
+HeldFragments::Fragments HeldFragments::Add(Fragment fragment, IpPacket packet, Role role,
+                                            size_t destination, TimePoint now) {
   auto flow = FindFlow(fragment.key);
-  if (flow == flows_.end()) flow = flows_.insert(flow, {.destination = destination});
+  if (flow == flows_.end()) flow = flows_.insert(flow, {.destination = destination, .time = now});
   flow->fragments.push_back(fragment);
   ++fragment_count_;
   std::vector<uint32_t>& ids = flow->incomplete_ids;
-  if (begins_datagram) ids.push_back(packet.datagram_id());
-  flow->datagram_count += begins_datagram ? 1 : 0;
+  if (role != Role::kOther) {
+    ids.push_back(packet.datagram_id());
+    ++flow->datagram_count;
+    flow->is_resumed |= role == Role::kResumed;
+  }
   const auto id = std::ranges::find(ids, packet.datagram_id());
   if (id == ids.end() || flows_.size() > kMaxFlowCount || fragment_count_ > kMaxFragmentCount) {
     return ReleaseDestination(destination);
   }
   if (!packet.has_more_fragments()) ids.erase(id);
   if (!ids.empty()) return {};
+  if (std::ranges::any_of(flows_, [&](const Flow& other) {
+        return other.is_resumed && other.destination == destination && &other != &*flow;
+      })) {
+    return ReleaseDestination(destination);
+  }
   Fragments fragments = std::move(flow->fragments);
   flows_.erase(flow);
   fragment_count_ -= fragments.size();
   return fragments;
+}
+
+HeldFragments::Fragments HeldFragments::ReleaseResumed() {
+  Fragments fragments;
+  while (true) {
+    const auto flow = std::ranges::find_if(flows_, &Flow::is_resumed);
+    if (flow == flows_.end()) return fragments;
+    std::ranges::copy(ReleaseDestination(flow->destination), std::back_inserter(fragments));
+  }
 }
 
 HeldFragments::Fragments HeldFragments::ReleaseBefore(const FlowKey& key) {
@@ -63,8 +80,7 @@ HeldFragments::Fragments HeldFragments::Expire(size_t queue_index, TimePoint now
   const auto flow = std::ranges::find_if(flows_, [&](const Flow& other) {
     const Duration timeout =
         may_host_be_blocked && other.datagram_count == 1 ? kBlockedHostTimeout : kFragmentTimeout;
-    return other.fragments.back().slot->queue_index == queue_index &&
-           other.fragments.front().slot->push_time <= now - timeout;
+    return other.fragments.back().slot->queue_index == queue_index && other.time <= now - timeout;
   });
   return flow == flows_.end() ? Fragments() : ReleaseDestination(flow->destination);
 }

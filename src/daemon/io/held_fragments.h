@@ -23,17 +23,26 @@ class HeldFragments {
   // Each function returns those that it releases, in their order.
   using Fragments = std::vector<Fragment>;
 
+  enum class Role : uint8_t {
+    // A first fragment that was read before all others of its datagram.
+    kFirst,
+    // The first recovered fragment of a datagram whose earlier ones have left. No other datagram
+    // may be released whole before its rest.
+    kResumed,
+    kOther,
+  };
+
   [[nodiscard]] bool empty() const { return flows_.empty(); }
   [[nodiscard]] TapQueueSet ListQueues() const;
-  [[nodiscard]] bool HasFlow(const FlowKey& key) { return FindFlow(key) != flows_.end(); }
   [[nodiscard]] bool HasFragmentBefore(uint64_t serial) const;
 
-  // `begins_datagram` is false unless it is a first fragment, and was read before all others.
-  Fragments Add(Fragment fragment, IpPacket packet, bool begins_datagram, size_t destination);
+  Fragments Add(Fragment fragment, IpPacket packet, Role role, size_t destination, TimePoint now);
+  // Call it after a recovery. The rest of a resumed datagram does not wait for unread fragments.
+  Fragments ReleaseResumed();
   // Call it before a packet of the flow that is no fragment.
   Fragments ReleaseBefore(const FlowKey& key);
   // Call it after a read from the queue, also one without a result. `has_backlog` says that other
-  // fragments wait for the port. They can fill the send buffer of a socket that writes single
+  // frames wait for the port. They can fill the send buffer of a socket that writes single
   // fragments, so a datagram that keeps nothing else back then has a longer timeout.
   Fragments Expire(size_t queue_index, TimePoint now, bool has_backlog);
   // Of one destination.
@@ -42,10 +51,13 @@ class HeldFragments {
  private:
   struct Flow {
     size_t destination = 0;
+    // Of its first fragment.
+    TimePoint time;
     // Not empty.
     Fragments fragments;
     std::vector<uint32_t> incomplete_ids;
     size_t datagram_count = 0;
+    bool is_resumed = false;
   };
 
   std::vector<Flow>::iterator FindFlow(const FlowKey& key);

@@ -54,11 +54,11 @@ OpenDatagrams::Match OpenDatagrams::AddFragment(IpPacket packet, size_t queue_in
   return {key, !is_known && !packet.is_later_fragment()};
 }
 
-void OpenDatagrams::Reopen(IpPacket packet, const FlowKey& key, size_t queue_index,
+bool OpenDatagrams::Reopen(IpPacket packet, const FlowKey& key, size_t queue_index,
                            size_t destination, TimePoint now) {
-  if (FindDatagram(packet) == datagrams_.end()) {
-    AddDatagram({key, packet.datagram_id(), queue_index, destination, now});
-  }
+  if (FindDatagram(packet) != datagrams_.end()) return false;
+  AddDatagram({key, packet.datagram_id(), queue_index, destination, now});
+  return true;
 }
 
 void OpenDatagrams::Expire(size_t queue_index, TimePoint now) {

@@ -31,8 +31,9 @@ class OpenDatagrams {
   Match AddFragment(IpPacket packet, size_t queue_index, size_t destination, TimePoint now);
   // For a frame that is no fragment.
   void AddOtherFrame(size_t queue_index) { fragment_queues_.reset(queue_index); }
-  // Lists the datagram of a recovered later fragment, whose first may have left, as open.
-  void Reopen(IpPacket packet, const FlowKey& key, size_t queue_index, size_t destination,
+  // Lists the datagram of a recovered later fragment, whose first may have left, as open. Returns
+  // false if it was listed.
+  bool Reopen(IpPacket packet, const FlowKey& key, size_t queue_index, size_t destination,
               TimePoint now);
   // Call it after a read from the queue, also one without a result. The port stops waiting for the
   // rest of a datagram that the queue has not produced in time.

@@ -25,6 +25,8 @@ constexpr size_t kMaxSearchedFlowCount = 8;
 // Each class leaves this fraction of the store's slots to the next higher one.
 constexpr size_t kClassReserveDivisor = 12;
 constexpr size_t kMaxNeighborFrameCount = 16;
+// The rest of a longer interval between two reads counts toward no timeout of a datagram.
+constexpr Duration kMaxReadInterval = kFragmentTimeout / 2;
 
 }  // namespace
 
@@ -38,6 +40,7 @@ TapInputQueue::TapInputQueue(const Limits& limits, FlowFilter can_accept_flow,
       max_frame_count_(limits.capacity / GetCharge(0)),
       store_(storage, limits.max_frame_size, 2 * max_frame_count_) {
   for (Slot* slot : store_.Recover()) RecoverSlot(slot);
+  AppendFragments(held_fragments_.ReleaseResumed());
   AddInterruptedRead(last_push_time_ == TimePoint() ? GetMonotonicTime() : last_push_time_);
 }
 
@@ -56,15 +59,15 @@ void TapInputQueue::RecoverSlot(Slot* slot) {
     FlowKey key = GetFlowKey(*packet);
     key.source_port = slot->source_port;
     key.destination_port = slot->destination_port;
-    open_datagrams_.Reopen(*packet, key, slot->queue_index, get_destination_(key), slot->push_time);
-    // Its first fragment has left. The datagrams that are held here were queued behind it, and
-    // releasing them in the order of reading would put them within it.
-    if (!held_fragments_.HasFlow(key) && (!HasPorts(key.protocol) || key != RemovePorts(key))) {
-      MatchFragment(*packet, slot->queue_index, slot->push_time);
-      return AppendFragments({{key, slot}});
+    const size_t destination = get_destination_(key);
+    if (open_datagrams_.Reopen(*packet, key, slot->queue_index, destination, fragment_time_) &&
+        (!HasPorts(key.protocol) || key != RemovePorts(key))) {
+      MatchFragment(*packet, slot->queue_index);
+      return AppendFragments(held_fragments_.Add(
+          {key, slot}, *packet, HeldFragments::Role::kResumed, destination, fragment_time_));
     }
   }
-  AddFragment(slot, *packet, MatchFragment(*packet, slot->queue_index, slot->push_time));
+  AddFragment(slot, *packet, MatchFragment(*packet, slot->queue_index));
 }
 
 size_t TapInputQueue::GetCharge(size_t frame_size, size_t packet_count) const {
@@ -165,23 +168,30 @@ TapInputQueue::Flow* TapInputQueue::FindFrameFlow(std::optional<IpPacket> packet
   return &GetFlow(key, traffic_class);
 }
 
-OpenDatagrams::Match TapInputQueue::MatchFragment(IpPacket packet, size_t queue_index,
-                                                  TimePoint now) {
+OpenDatagrams::Match TapInputQueue::MatchFragment(IpPacket packet, size_t queue_index) {
   return open_datagrams_.AddFragment(packet, queue_index, get_destination_(GetFlowKey(packet)),
-                                     now);
+                                     fragment_time_);
 }
 
 void TapInputQueue::AddFragment(Slot* slot, IpPacket packet, const OpenDatagrams::Match& match) {
-  AppendFragments(held_fragments_.Add({match.key, slot}, packet,
-                                      match.begins_datagram && slot->queue_index != kUnpausedQueue,
-                                      get_destination_(match.key)));
+  const HeldFragments::Role role = match.begins_datagram && slot->queue_index != kUnpausedQueue
+                                       ? HeldFragments::Role::kFirst
+                                       : HeldFragments::Role::kOther;
+  AppendFragments(held_fragments_.Add({match.key, slot}, packet, role, get_destination_(match.key),
+                                      fragment_time_));
 }
 
-void TapInputQueue::ExpireDatagrams(size_t queue_index, TimePoint now) {
-  const bool has_backlog = !fragments_.empty() || GetYieldingQueues().any();
-  open_datagrams_.Expire(queue_index, now);
+void TapInputQueue::AdvanceFragmentTime(TimePoint now) {
+  if (now > last_read_time_) fragment_time_ += std::min(now - last_read_time_, kMaxReadInterval);
+  last_read_time_ = now;
+}
+
+void TapInputQueue::ExpireDatagrams(size_t queue_index, TimePoint now, bool has_paused_queue) {
+  AdvanceFragmentTime(now);
+  const bool has_backlog = has_paused_queue || !fragments_.empty() || GetYieldingQueues().any();
+  open_datagrams_.Expire(queue_index, fragment_time_);
   if (!held_fragments_.empty())
-    AppendFragments(held_fragments_.Expire(queue_index, now, has_backlog));
+    AppendFragments(held_fragments_.Expire(queue_index, fragment_time_, has_backlog));
 }
 
 void TapInputQueue::ReleaseHeldFragments() {
@@ -217,6 +227,7 @@ size_t TapInputQueue::Push(const VirtioHeader& header, Bytes buffer, TimePoint n
                            size_t queue_index) {
   const FrameSegmenter read(header, buffer);
   store_.FinishRead(read, buffer.size());
+  AdvanceFragmentTime(now);
   AddFrames(read, queue_index, now);
   return read.frame_count();
 }
@@ -232,7 +243,7 @@ void TapInputQueue::AddFrames(const FrameSegmenter& read, size_t queue_index, Ti
   const TrafficClass traffic_class = packet ? classes_.Classify(*packet) : kControlClass;
   Flow* flow = FindFrameFlow(packet, traffic_class, queue_index);
   const OpenDatagrams::Match match =
-      flow != nullptr ? OpenDatagrams::Match{flow->key} : MatchFragment(*packet, queue_index, now);
+      flow != nullptr ? OpenDatagrams::Match{flow->key} : MatchFragment(*packet, queue_index);
   // The core drops a frame above the MTU, and so does the store.
   size_t max_count = read.GetFrameSize(0) <= limits_.max_frame_size ? read.GetMaxRunCount() : 1;
   if (max_count > 1)

@@ -76,8 +76,9 @@ class TapInputQueue {
   [[nodiscard]] TapQueueSet ListAwaitedQueues() const {
     return open_datagrams_.awaited_queues() | held_fragments_.ListQueues();
   }
-  // Call it after each read from a device queue, also one without a result.
-  void ExpireDatagrams(size_t queue_index, TimePoint now);
+  // Call it after each read from a device queue, also one without a result. `has_paused_queue` says
+  // that the caller leaves frames in another one.
+  void ExpireDatagrams(size_t queue_index, TimePoint now, bool has_paused_queue = false);
   // For a time in which the rest of a datagram cannot be read.
   void ReleaseHeldFragments();
 
@@ -187,7 +188,8 @@ class TapInputQueue {
   // Returns the flow of a frame that is no fragment, and null for a fragment.
   Flow* FindFrameFlow(std::optional<IpPacket> packet, TrafficClass traffic_class,
                       size_t queue_index);
-  OpenDatagrams::Match MatchFragment(IpPacket packet, size_t queue_index, TimePoint now);
+  OpenDatagrams::Match MatchFragment(IpPacket packet, size_t queue_index);
+  void AdvanceFragmentTime(TimePoint now);
   void RecoverSlot(Slot* slot);
   // Adds the frames of `read` that the store has yet to get.
   void AddFrames(const FrameSegmenter& read, size_t queue_index, TimePoint now);
@@ -233,6 +235,10 @@ class TapInputQueue {
   OpenDatagrams open_datagrams_;
   // Only of the device queues that can be paused. They count toward no backlog.
   HeldFragments held_fragments_;
+  // The clock of those two. It omits the time in which the port did not read, since that blocks a
+  // host within a datagram.
+  TimePoint fragment_time_;
+  TimePoint last_read_time_ = kNever;
   uint64_t last_position_ = 0;
   // The flows of the queued fragments.
   std::pmr::map<FragmentKey, Flow*> fragments_{&memory_};

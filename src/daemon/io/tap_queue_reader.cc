@@ -91,13 +91,14 @@ bool TapQueueReader::ReadReadyQueues() {
   while (read_count_ < kMaxReadsPerBatch && read_size_ < kMaxReadSizePerBatch) {
     const TapQueueSet queues = GetReadableQueues();
     if (queues.none()) break;
+    const bool has_paused_queue = queues != ready_queues_;
     for (uint64_t bits = queues.to_ulong(); bits != 0; bits &= bits - 1) {
       const size_t index = std::countr_zero(bits);
       if (input_.has_kept_read()) break;
       if (GetLayoutIndex(index) != kUnpausedQueue && !input_.ReserveRead()) {
         is_input_file_full_ = true;
         input_.ReleaseHeldFragments();
-      } else if (!ReadQueue(index)) {
+      } else if (!ReadQueue(index, has_paused_queue)) {
         ready_queues_.reset(index);
       }
     }
@@ -105,7 +106,7 @@ bool TapQueueReader::ReadReadyQueues() {
   return read_count_ > earlier_read_count;
 }
 
-bool TapQueueReader::ReadQueue(size_t index) {
+bool TapQueueReader::ReadQueue(size_t index, bool has_paused_queue) {
   const size_t layout_index = GetLayoutIndex(index);
   const auto [header, buffer] = input_.BeginRead(layout_index);
   const std::optional<Bytes> frame = ReadRing(queues_[index], header, buffer);
@@ -123,7 +124,7 @@ bool TapQueueReader::ReadQueue(size_t index) {
     // A large segment can be cut into tiny frames.
     read_size_ += std::max(frame->size(), frame_count * kMaxTcpFrameHeaderSize);
   }
-  input_.ExpireDatagrams(layout_index, now);
+  input_.ExpireDatagrams(layout_index, now, has_paused_queue);
   return frame.has_value();
 }
 

@@ -59,7 +59,7 @@ class TapQueueReader {
   void CollectEvents();
   bool ReadReadyQueues();
   // Returns false if the queue is empty.
-  bool ReadQueue(size_t index);
+  bool ReadQueue(size_t index, bool has_paused_queue);
 
   std::span<const FileDescriptor> queues_;
   Limits limits_;

@@ -1,6 +1,7 @@
 #include "daemon/io/tap_input_queue.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -583,13 +584,14 @@ class TapFragmentQueueTest : public testing::Test {
   }
 
   // The flow of a datagram is `id` / 10.
-  void PushFrames(uint16_t id, std::initializer_list<uint16_t> fragment_fields) {
+  void PushFrames(uint16_t id, std::initializer_list<uint16_t> fragment_fields,
+                  size_t queue_index = kUnpausedQueue) {
     for (const uint16_t fragment_field : fragment_fields) {
       Frame frame = BuildFrame({.port = static_cast<uint16_t>(id / 10),
                                 .id = id,
                                 .protocol = IPPROTO_UDP,
                                 .fragment_field = fragment_field});
-      queue_->Push({}, frame, now_);
+      queue_->Push({}, frame, now_, queue_index);
     }
   }
 
@@ -600,6 +602,22 @@ class TapFragmentQueueTest : public testing::Test {
       ids.push_back(LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]));
     }
     return ids;
+  }
+
+  // The host has written the first fragment of datagram 10. Its earlier datagrams fill its send
+  // buffer, and the port takes `duration` to read them. Returns the number of fragments that leave
+  // within datagram 10.
+  ptrdiff_t MeasureBlockedDatagram(Duration duration) {
+    std::vector<uint16_t> ids;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 10ms) {
+      queue_->ExpireDatagrams(kFirstHashedQueue, now_);
+      std::ranges::copy(PopIds(), std::back_inserter(ids));
+      PushFrames(20, {kFirst, kMiddle, kLast}, kFirstSharedQueue);
+    }
+    PushFrames(10, {kMiddle, kLast}, kFirstHashedQueue);
+    std::ranges::copy(PopIds(), std::back_inserter(ids));
+    EXPECT_EQ(std::ranges::count(ids, 10), 3);
+    return std::count(std::ranges::find(ids, 10), ids.end(), 20);
   }
 
   TimePoint now_;
@@ -640,6 +658,55 @@ TEST_F(TapFragmentQueueTest, SuccessorFinishesAHalfSentDatagramFirst) {
   for (size_t index = 0; index < ids.size(); ++index) EXPECT_EQ(ids[index], ids[index / 4 * 4]);
   std::erase_if(ids, [](uint16_t id) { return id >= 20; });
   EXPECT_TRUE(std::ranges::is_sorted(ids));
+}
+
+TEST_F(TapFragmentQueueTest, OutageOfThePortDoesNotExpireADatagram) {
+  for (const bool is_restart : {false, true}) {
+    for (const Duration outage : {600ms, 60'000ms}) {
+      PushFrames(10, {kFirst}, kFirstHashedQueue);
+      now_ += outage;
+      if (is_restart) RestartQueue();
+      EXPECT_EQ(MeasureBlockedDatagram(1000ms), 0) << is_restart << " " << ToSeconds(outage);
+    }
+  }
+}
+
+TEST_F(TapFragmentQueueTest, RecoveredLoneFragmentLeavesAfterItsTimeout) {
+  PushFrames(10, {kFirst}, kFirstHashedQueue);
+  RestartQueue();
+  for (const TimePoint end_time = now_ + kFragmentTimeout; now_ <= end_time; now_ += 10ms) {
+    EXPECT_THAT(PopIds(), testing::IsEmpty());
+    queue_->ExpireDatagrams(kFirstHashedQueue, now_);
+  }
+  EXPECT_THAT(PopIds(), ElementsAre(10));
+}
+
+// Datagram 10 has left in part before it was complete, so the others have stopped waiting too.
+TEST_F(TapFragmentQueueTest, RecoveryKeepsDatagramsThatWereReleasedInTurnsInterleaved) {
+  for (const bool is_complete : {false, true}) {
+    PushFrames(10, {kFirst}, kFirstHashedQueue);
+    queue_->ReleaseHeldFragments();
+    ASSERT_THAT(PopIds(), ElementsAre(10));
+    std::vector<uint16_t> expected_ids;
+    for (int index = 0; index < 40; ++index) {
+      const uint16_t field = index == 0 ? kFirst : index == 39 ? kLast : kMiddle;
+      PushFrames(20, {field}, kFirstSharedQueue);
+      PushFrames(30, {field}, kFirstSharedQueue + 1);
+      PushFrames(10, {is_complete && index == 39 ? kLast : kMiddle}, kFirstHashedQueue);
+      expected_ids.insert(expected_ids.end(), {20, 30, 10});
+    }
+    RestartQueue();
+    EXPECT_EQ(PopIds(), expected_ids) << is_complete;
+    RestartQueue();
+  }
+}
+
+using TapFragmentKnownIssueTest = TapFragmentQueueTest;
+
+TEST_F(TapFragmentKnownIssueTest, DatagramOfAHostThatIsBlockedForOverFiveSecondsLeavesWhole) {
+  PushFrames(10, {kFirst}, kFirstHashedQueue);
+  const ptrdiff_t distance = MeasureBlockedDatagram(6000ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(distance, 64), "distance");
 }
 
 TEST_F(TapInputQueueTest, FragmentOfAnUnknownDatagramOrdersFlowsOnlyWhileItWaits) {

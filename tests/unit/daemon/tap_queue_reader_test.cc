@@ -25,6 +25,7 @@ TestSegment MakeFragment(size_t queue_index, uint16_t id, int index, int count) 
 class TapQueueReaderTest : public testing::Test {
  protected:
   TapQueueReaderTest() {
+    now_ = {};
     for (size_t index = 0; index < kTapQueueCount; ++index) {
       std::array<int, 2> sockets{};
       CheckSystemCall(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0, sockets.data()),
@@ -32,10 +33,10 @@ class TapQueueReaderTest : public testing::Test {
       host_ends_.emplace_back(sockets[0]);
       rings_.emplace_back(sockets[1]);
     }
-    reader_.emplace(rings_,
-                    TapQueueReader::Limits{1 << 20, kBacklogFrameCount * kFrameSize,
-                                           [] { return TimePoint(); }},
-                    input_, log_);
+    reader_.emplace(
+        rings_,
+        TapQueueReader::Limits{1 << 20, kBacklogFrameCount * kFrameSize, [] { return now_; }},
+        input_, log_);
   }
 
   // Returns false if the ring is full.
@@ -59,6 +60,7 @@ class TapQueueReaderTest : public testing::Test {
     return frames;
   }
 
+  static inline TimePoint now_;
   std::vector<FileDescriptor> host_ends_;
   std::vector<FileDescriptor> rings_;
   TestStorage storage_;
@@ -91,6 +93,22 @@ TEST_F(TapQueueReaderTest, BlockedDestinationPausesOnlyItsQueue) {
   ASSERT_TRUE(Send(kIcmpQueue, {.protocol = IPPROTO_ICMP}));
   EXPECT_FALSE(reader_->SelectEmptyQueues(all_queues)[kIcmpQueue]);
   EXPECT_EQ(storage_.Get().counters.refused.GetTotal(), 0);
+}
+
+// The paused queue can block the host, and have fragments behind the packets that were read.
+TEST_F(TapQueueReaderTest, IncompleteDatagramIsHeldWhileAQueueOfWholePacketsIsPaused) {
+  rejected_protocol_ = IPPROTO_UDP;
+  for (uint16_t id = 0; id < 40; ++id)
+    ASSERT_TRUE(Send(kFirstHashedQueue, {.id = id, .protocol = IPPROTO_UDP}));
+  ASSERT_TRUE(Send(kFirstSharedQueue, MakeFragment(kFirstSharedQueue, 100, 0, 2)));
+  for (int count = 0; count < 100; ++count, now_ += 10ms)
+    ASSERT_THAT(RunBatch(100), testing::IsEmpty()) << count;
+
+  rejected_protocol_.reset();
+  EXPECT_EQ(RunBatch(100).size(), 40);
+  size_t frame_count = 0;
+  for (int count = 0; count < 52; ++count, now_ += 10ms) frame_count += RunBatch(100).size();
+  EXPECT_EQ(frame_count, 1);
 }
 
 // The rings are refilled at random times and by random amounts, as by token buckets or by a kernel
