@@ -6,6 +6,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "core/wire/data_record.h"
 #include "daemon/control/capture_record.h"
 #include "daemon/socket_test_support.h"
 #include "management/client/control_client.h"
@@ -74,7 +75,13 @@ TEST_F(ControlServerTest, CountsRecordsThatASlowCaptureMisses) {
   SendText(client, "{\"capture\": true, \"size\": 0}\n");
   RunBatch();
   ASSERT_EQ(ReceiveWaitingText(client), "\"\"\n");
-  std::string record(10000, 'x');
+  constexpr size_t kIpSize = 9000;
+  std::vector<uint8_t> buffer(kMaxDataHeaderSize + kIpSize + kMaxVisitedSize);
+  DataHeader header{.ingress_incarnation = 1};
+  header.sequence = header.base = 1;
+  const size_t header_size = PrependDataHeader(1, header, &buffer[kMaxDataHeaderSize]);
+  uint8_t* begin = &buffer[kMaxDataHeaderSize - header_size];
+  const MutableBytes record(begin, AppendVisited(begin, header_size + kIpSize, 0));
   const iovec piece{record.data(), record.size()};
   std::string stream;
   for (const size_t count : {kRecordCount - 1, size_t{1}}) {
