@@ -180,6 +180,8 @@ class Ingress {
   HostLocation RedirectPacket(Slot slot, HostLocation destination, DatagramDestinations& datagrams);
   void BeginRecalls(const std::set<HostLocation>& pinned_destinations);
   void HandleRecallReport(IngressChannel& channel, const Ack& ack);
+  // Returns false, and changes nothing, if any of the sealed `packets` is for another host by now.
+  bool TryRequeuePackets(IngressChannel& channel, std::span<Packet* const> packets);
   // Leaves them charged only to their ports.
   std::vector<Packet*> TakeUnsentPackets(HostLocation host);
   // Puts recalled packets in front of all that `host` has not been sent.

@@ -330,7 +330,10 @@ void IngressChannel::RequestAck() {
   UpdateTarget(advertised);
   DataHeader header = MakeHeader();
   header.is_ack_request = true;
-  header.is_recall = identity_.is_recalling && !sent_.empty();
+  // After a brief absence, it costs less to resend only the discarded copies.
+  const bool has_discarded_copies =
+      !give_up_timer_.is_host_connected() && is_stalled() && !unreceived_.empty();
+  header.is_recall = (identity_.is_recalling && !sent_.empty()) || has_discarded_copies;
   if (header.is_recall) header.sequence = sent_.back()->sequence;
   Packet* request = context_.pool.Allocate(Packet::kHeadroom + kMaxVisitedSize);
   request->SetOutputWithHeader(PrependDataHeader(destination_.rack, header, request->ip_packet()));

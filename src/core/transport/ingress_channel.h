@@ -159,8 +159,15 @@ class IngressChannel {
     sent_.ForEach(visit);
   }
   // Call after HandleAck. If `ack` proves that the sent packets will never be written, it removes
-  // them, and returns them by sequence.
+  // them, and returns them by sequence. RequeuePackets or DetachPacket must follow.
   std::vector<Packet*> TakeSealedPackets(const Ack& ack);
+  // The queued packets keep their ages, and the channel its evidence against the destination.
+  void RequeuePackets(std::span<Packet* const> packets);
+  // Leaves the packet charged only to its port.
+  void DetachPacket(Packet& packet) {
+    Deactivate(packet);
+    ledger_.DetachAccount(accounts_[packet.source_port], packet);
+  }
   // These two remove packets that have not been sent, and leave them charged only to their ports.
   PacketQueue TakeQueuedPackets();
   template <typename Visitor>

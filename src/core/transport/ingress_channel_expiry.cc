@@ -45,7 +45,7 @@ bool IngressChannel::HasOtherFlow(HostPortIndex port) const {
 // reader does; see journal/space-behind-a-paused-port.md.
 bool IngressChannel::CanHideOtherFlow() const {
   if (give_up_timer_.IsRouteExpired(context_.now)) return reachable_rack_count_ > 0;
-  return give_up_timer_.GetLossReason(context_.now) == LossReason::kHostDisconnected;
+  return !give_up_timer_.is_host_connected();
 }
 
 HostPortSet IngressChannel::FindPortsThatNeedSpace() {

@@ -8,6 +8,9 @@
 // Order: a new owner gets no packet while a recall is open. One that ends without a seal *pins* its
 // packets to the former host, since later ones of their flows then go to the new owner. A returned
 // packet is pinned too. No packet is recalled toward a host with pinned ones, which may be older.
+//
+// A channel also recalls the packets whose copies were discarded for a disconnected host. Without
+// the seal, a delayed copy might still be written, so they could not go to a later incarnation.
 #include <map>
 
 #include "core/transport/fragment_flow_table.h"
@@ -67,8 +70,6 @@ std::vector<Packet*> IngressChannel::TakeSealedPackets(const Ack& ack) {
     packet->is_retransmitted = false;
     if (packet->ip_size == 0)
       return Release(packet, context_.counters.dropped[LossReason::kTooBig]);
-    Deactivate(*packet);
-    ledger_.DetachAccount(accounts_[packet->source_port], *packet);
     packets.push_back(packet);
   });
   divided_runs_.reset();
@@ -76,12 +77,20 @@ std::vector<Packet*> IngressChannel::TakeSealedPackets(const Ack& ack) {
   return packets;
 }
 
+void IngressChannel::RequeuePackets(std::span<Packet* const> packets) {
+  for (size_t index = packets.size(); index-- > 0;) {
+    ++accounts_[packets[index]->source_port].queued_count;
+    // A link's queue has overwritten the time of its acceptance.
+    packets[index]->queue_time = newest_accept_time_;
+    queue_.PushFront(packets[index]);
+  }
+}
+
 PacketQueue IngressChannel::TakeQueuedPackets() {
   PacketQueue packets = queue_.ExtractPacketsQueuedBy(kNever, SIZE_MAX);
   packets.ForEach([&](Packet& packet) {
     --accounts_[packet.source_port].queued_count;
-    Deactivate(packet);
-    ledger_.DetachAccount(accounts_[packet.source_port], packet);
+    DetachPacket(packet);
   });
   return packets;
 }
@@ -147,11 +156,28 @@ void Ingress::OpenRecall(ChannelKey key) {
   recall_deadline_ = context_.now + kRecallStallTimeouts * context_.limits.stall_timeout;
 }
 
+bool Ingress::TryRequeuePackets(IngressChannel& channel, std::span<Packet* const> packets) {
+  bool has_prefix_address = false;
+  for (const Packet* packet : packets) {
+    if (FindRecallDestination(*packet) != packet->destination) return false;
+    has_prefix_address |= context_.config.addresses.FindHost(
+                              GetDestinationAddress(packet->ip_packet())) != packet->destination;
+  }
+  // As in QuiesceRack.
+  const bool needs_pin = has_prefix_address && HasPinnedPackets();
+  for (size_t index = packets.size(); index-- > 0;)
+    CommitReturn(*context_.custody, *packets[index], needs_pin);
+  channel.RequeuePackets(packets);
+  return true;
+}
+
 // A seal can also be the answer to an earlier process, or arrive after the recall has ended.
 void Ingress::HandleRecallReport(IngressChannel& channel, const Ack& ack) {
   const std::vector<Packet*> packets = channel.TakeSealedPackets(ack);
+  if (!recalling_channels_.contains(channel.key()) && TryRequeuePackets(channel, packets)) return;
   std::map<HostLocation, std::vector<Packet*>> returned_packets;
   for (Packet* packet : packets) {
+    channel.DetachPacket(*packet);
     packet->destination = FindRecallDestination(*packet);
     returned_packets[packet->destination].push_back(packet);
     if (!packet->is_fragment) continue;

@@ -52,9 +52,16 @@ class SenderQueue {
   [[nodiscard]] size_t size() const { return size_; }
 
   void Push(Packet* packet) {
-    if (long_queue_ == nullptr && size_ == kShortQueueSize) long_queue_ = CreateLongQueue();
+    if (long_queue_ == nullptr && size_ >= kShortQueueSize) long_queue_ = CreateLongQueue();
     ++size_;
     (long_queue_ == nullptr ? short_queue_ : long_queue_->unclassified).PushBack(packet);
+  }
+
+  // For a packet that Pop has returned. It leaves before all others, and takes no more credit.
+  // HasPacketQueuedBy then goes by its queue_time, even if others are older.
+  void PushFront(Packet* packet) {
+    ++size_;
+    short_queue_.InsertAfter(nullptr, packet);
   }
 
   // The queue must not be empty.

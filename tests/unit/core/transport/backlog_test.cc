@@ -241,8 +241,7 @@ TEST(BacklogTest, AbsentHostOfATorWithRepeatedDowntimeIsGivenUp) {
   EXPECT_EQ(CountGivenUpPackets(restart), 100);
 }
 
-// No report excludes that a delayed copy is delivered just before the wipe.
-TEST(KnownIssueTest, WipeLosesNoPacketThatItsTorHadDiscardedForAnAbsentHost) {
+TEST(BacklogTest, WipeLosesNoPacketThatItsTorHadDiscardedForAnAbsentHost) {
   EgressTor egress(1);
   egress.egress.SetHostConnected(0, false);
   IngressTor tor(2, egress);
@@ -252,7 +251,26 @@ TEST(KnownIssueTest, WipeLosesNoPacketThatItsTorHadDiscardedForAnAbsentHost) {
   EgressTor wiped_egress(3);
   tor.SetRoute(wiped_egress.context.incarnation);
   tor.RunFor(100 * tor.limits.probe_period, wiped_egress);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tor.counters->confirmed.Get(), 1), "confirmed");
+  EXPECT_EQ(tor.counters->confirmed.Get(), 1);
+}
+
+// The host returns, and its ToR is wiped before it has sent another report.
+TEST(BacklogTest, DelayedCopyOfARecalledPacketIsNotDeliveredBeforeAWipe) {
+  EgressTor egress(1);
+  egress.egress.SetHostConnected(0, false);
+  IngressTor tor(2, egress);
+  const Record copy = tor.SendPacket();
+  tor.Receive(egress.Receive(copy));
+  tor.RunFor(50 * tor.limits.probe_period, egress);
+  egress.egress.SetHostConnected(0, true);
+  egress.Receive(copy);
+  EgressTor wiped_egress(3);
+  tor.SetRoute(wiped_egress.context.incarnation);
+  tor.RunFor(100 * tor.limits.probe_period, wiped_egress);
+  EXPECT_EQ(egress.counters->discarded[DiscardReason::kHostDisconnected].Get() +
+                egress.counters->discarded[DiscardReason::kDuplicate].Get(),
+            2);
+  EXPECT_EQ(tor.counters->confirmed.Get(), 1);
 }
 
 TEST(KnownIssueTest, WipeOfOneRackPutsNoControlPacketBehindAnotherRacksQueue) {
