@@ -126,7 +126,6 @@ bool Egress::CheckIncarnations(EgressChannelKey key, const DataHeader& header) {
   return GetChannel(key).owner == sender || ChangeOwner(key, sender, header.base);
 }
 
-// The new owner may send a flow in another class, so no earlier packet may remain in any queue.
 void Egress::RetireOwner(EgressChannelKey key) {
   context_.counters.channel_takeovers.Add();
   bool has_queued_packets = false;
@@ -136,9 +135,26 @@ void Egress::RetireOwner(EgressChannelKey key) {
       DiscardHeld(active->key, active->window.TakeHeldPackets());
     }
   });
-  Port& port = ports_[key.port];
   if (!has_queued_packets) return;
-  while (Packet* packet = PopScheduledPacket(key.port)) port.first_packets.PushBack(packet);
+  Takeover takeover{key.source_rack};
+  ForEachQueuedPacket(key.port, [&](const Packet& packet) {
+    if (packet.source_rack == key.source_rack && IsOfReplacedOwner(key.port, packet))
+      ++takeover.packet_count;
+  });
+  std::vector<Takeover>& takeovers = ports_[key.port].takeovers;
+  std::erase_if(takeovers,
+                [&](Takeover earlier) { return earlier.source_rack == key.source_rack; });
+  if (takeover.packet_count > 0) takeovers.push_back(takeover);
+  for (TrafficClass queue_class = 0; queue_class < kTrafficClassCount; ++queue_class)
+    RequeuePackets(key.port, queue_class);
+}
+
+void Egress::AdvanceTakeover(HostPortIndex port, RackId source_rack) {
+  std::vector<Takeover>& takeovers = ports_[port].takeovers;
+  const auto takeover = std::ranges::find(takeovers, source_rack, &Takeover::source_rack);
+  if (takeover == takeovers.end() || --takeover->packet_count > 0) return;
+  takeovers.erase(takeover);
+  RequeuePackets(port, kDefaultClass);
 }
 
 // Returns false, and changes nothing, if the log has no space for the window of `owner`.
@@ -343,6 +359,9 @@ void Egress::Enqueue(ActiveChannel& active, Packet* packet) {
 
 void Egress::PushPacket(EgressChannelKey key, const Channel& channel, Packet* packet) {
   if (channel.is_backlog) key.traffic_class = GetBacklogClass(key.traffic_class);
+  for (const Takeover& takeover : ports_[key.port].takeovers) {
+    if (takeover.source_rack == key.source_rack) key.traffic_class = kDefaultClass;
+  }
   GetBuffer(key).queue.Push(packet);
   ports_[key.port].waiting_classes |= GetClassBit(key.traffic_class);
 }
@@ -353,13 +372,15 @@ void Egress::UpdateBacklog(ActiveChannel& active, bool is_backlog) {
   Channel& channel = *active.channel;
   if (is_backlog && channel.queued_count > 0) return;
   channel.is_backlog = is_backlog;
-  if (channel.queued_count == 0) return;
-  const HostPortIndex port = active.key.port;
-  const TrafficClass backlog_class = GetBacklogClass(active.key.traffic_class);
-  SenderQueue& queue = ports_[port].buffers[backlog_class].queue;
+  if (channel.queued_count > 0)
+    RequeuePackets(active.key.port, GetBacklogClass(active.key.traffic_class));
+}
+
+void Egress::RequeuePackets(HostPortIndex port, TrafficClass queue_class) {
+  SenderQueue& queue = ports_[port].buffers[queue_class].queue;
   PacketQueue packets;
   while (!queue.empty()) packets.PushBack(queue.Pop());
-  ports_[port].waiting_classes &= ~GetClassBit(backlog_class);
+  ports_[port].waiting_classes &= ~GetClassBit(queue_class);
   packets.Drain([&](Packet* packet) {
     const EgressChannelKey key = GetKey(port, *packet);
     PushPacket(key, GetChannel(key), packet);
@@ -407,9 +428,9 @@ Packet* Egress::PopScheduledPacket(HostPortIndex port) {
 }
 
 Packet* Egress::PopPacket(HostPortIndex port) {
-  PacketQueue& first_packets = ports_[port].first_packets;
-  while (Packet* packet =
-             first_packets.empty() ? PopScheduledPacket(port) : first_packets.PopFront()) {
+  while (Packet* packet = PopScheduledPacket(port)) {
+    if (!ports_[port].takeovers.empty() && IsOfReplacedOwner(port, *packet))
+      AdvanceTakeover(port, packet->source_rack);
     if (!DiscardIfAbandoned(port, packet)) return packet;
   }
   return nullptr;

@@ -65,8 +65,7 @@ class Egress {
   bool TakeNewSeal(HostPortIndex port) { return std::exchange(ports_[port].has_new_seal, false); }
   void SetHostBlocked(HostPortIndex port, bool is_blocked) { ports_[port].is_blocked = is_blocked; }
   [[nodiscard]] bool HasPackets(HostPortIndex port) const {
-    const Port& state = ports_[port];
-    return state.waiting_classes != 0 || !state.first_packets.empty();
+    return ports_[port].waiting_classes != 0;
   }
   [[nodiscard]] size_t GetPacketCount(HostPortIndex port) const {
     return ports_[port].packet_count;
@@ -86,7 +85,6 @@ class Egress {
   void Restore(const WriteProgress& write_progress);
   template <typename Visitor>
   void ForEachQueuedPacket(HostPortIndex port, Visitor visit) const {
-    ports_[port].first_packets.ForEach(visit);
     for (const Buffer& buffer : ports_[port].buffers) buffer.queue.ForEach(visit);
   }
 
@@ -152,6 +150,14 @@ class Egress {
     SenderQueue queue;
   };
 
+  // While a replaced owner has queued packets, all of its rack's packets for the port use the queue
+  // of the default class. So each flow stays in order, whatever classes the owners give it.
+  struct Takeover {
+    RackId source_rack;
+    // Queued packets of replaced owners.
+    size_t packet_count = 0;
+  };
+
   struct Port {
     explicit Port(const Buffer& empty) : buffers{empty, empty, empty, empty} {}
 
@@ -165,8 +171,7 @@ class Egress {
     // The sum over `buffers`.
     uint32_t packet_count = 0;
     ClassScheduler scheduler;
-    // Were queued at a takeover, and precede the queues.
-    PacketQueue first_packets;
+    std::vector<Takeover> takeovers;
     PerClass<Buffer> buffers;
   };
 
@@ -186,6 +191,11 @@ class Egress {
   bool CheckIncarnations(EgressChannelKey key, const DataHeader& header);
   bool ChangeOwner(EgressChannelKey key, Incarnation owner, uint64_t base);
   void RetireOwner(EgressChannelKey key);
+  [[nodiscard]] bool IsOfReplacedOwner(HostPortIndex port, const Packet& packet) {
+    return packet.owner != GetChannel({packet.source_rack, port}).owner;
+  }
+  // For a packet of a replaced owner that has left the queues.
+  void AdvanceTakeover(HostPortIndex port, RackId source_rack);
   void RestoreWindow(EgressChannelKey key);
   void SendRefusal(RackId source_rack, const DataHeader& header, Incarnation owner);
   void ReportUnknownPort(RackId source_rack, const DataHeader& header);
@@ -206,6 +216,8 @@ class Egress {
   void Enqueue(ActiveChannel& active, Packet* packet);
   void ReleaseReadyPackets(ActiveChannel& active);
   void PushPacket(EgressChannelKey key, const Channel& channel, Packet* packet);
+  // Moves each packet in that queue to the one that PushPacket chooses now.
+  void RequeuePackets(HostPortIndex port, TrafficClass queue_class);
   // Returns null if no packet may leave the queues.
   Packet* PopScheduledPacket(HostPortIndex port);
   void UpdateBacklog(ActiveChannel& active, bool is_backlog);

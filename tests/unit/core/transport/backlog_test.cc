@@ -273,7 +273,7 @@ TEST(BacklogTest, DelayedCopyOfARecalledPacketIsNotDeliveredBeforeAWipe) {
   EXPECT_EQ(tor.counters->confirmed.Get(), 1);
 }
 
-TEST(KnownIssueTest, WipeOfOneRackPutsNoControlPacketBehindAnotherRacksQueue) {
+TEST(BacklogTest, WipeOfOneRackPutsNoControlPacketBehindAnotherRacksQueue) {
   const auto make_config = [](RackId rack) {
     SwitchConfig config = MakeTestConfig(rack);
     config.addresses.first_hosts = {0, 2, 4, 6};
@@ -295,8 +295,7 @@ TEST(KnownIssueTest, WipeOfOneRackPutsNoControlPacketBehindAnotherRacksQueue) {
                                kControlClass);
   egress.Receive(healthy.Poll());
   ASSERT_EQ(egress.egress.GetPacketCount(0), 8);
-  const TrafficClass first_class = egress.egress.PopPacket(0)->traffic_class;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first_class, kControlClass), "first_class");
+  EXPECT_EQ(egress.egress.PopPacket(0)->traffic_class, kControlClass);
 }
 
 TEST(KnownIssueTest, HoldBufferTakesAGigabitLinkForHoldTimeout) {
