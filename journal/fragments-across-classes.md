@@ -30,7 +30,7 @@ A model that tested the first version (a52ae605) found three.
 | Guess | Result | Remedy |
 |---|---|---|
 | Bulk fragments may follow a higher class for 128 fragments, while its buffer is under half full | The control buffer never fills, so a control datagram every 4 ms carried a bulk flood, and another host's training fell from 87 to 37 Mbit/s | No fragment takes a higher class. Training has 84 |
-| A datagram ends with its last fragment, and one timeout is a bound | A middle fragment that came late opened it again, and five such or incomplete datagrams a second chained their timeouts: another connection got 20 fragments a second | A datagram ends with its last byte. After a timeout, that connection gets none for 5 s |
+| A datagram ends with its last fragment, and one timeout is a bound | A middle fragment that came late opened it again, and five such or incomplete datagrams a second chained their timeouts: another connection got 20 fragments a second | A datagram ends with its last byte. A connection has a [budget of timeouts](bugs/lone-fragment-ends-protection.md) |
 | A connection can wait for a paused one | Its whole packets for other racks waited 100 ms | The port takes the rest of the datagram despite the pause |
 
 One order also exposed [two faults of the TAP port](bugs/tap-port-spreads-datagram.md), which the gate had mostly hidden.
