@@ -2,30 +2,10 @@
 // No edit may make a proof that is newer than the last heartbeat of its receiver.
 #include <cstdlib>
 
-#include "core/link/heartbeat_agent.h"
-#include "test_context.h"
+#include "heartbeat_agent_end.h"
 
 namespace suvi {
 namespace {
-
-struct AgentEnd : HeartbeatPorts {
-  AgentEnd(SwitchId id, TimePoint now)
-      : config(MakeTestConfig(id)), state(config), agent(config, state, *this, id, now) {
-    state.links[0].session_tag.Set(1);
-  }
-
-  [[nodiscard]] bool IsSwitchHung() override { return false; }
-  [[nodiscard]] bool HasSendBacklog(PortIndex /*port*/) const override { return false; }
-  [[nodiscard]] Rate GetLinkRate(PortIndex port) const override { return config.ports[port].rate; }
-  void SendHeartbeat(PortIndex port, const HeartbeatBytes& bytes, size_t /*copy_count*/) override {
-    if (port == 0) datagrams.push_back(bytes);
-  }
-
-  const SwitchConfig config;
-  HeartbeatState state;
-  HeartbeatAgent agent;
-  std::vector<HeartbeatBytes> datagrams;
-};
 
 void RunAgent(ByteReader& input, const AgentEnd& sender, AgentEnd& receiver, TimePoint now) {
   receiver.agent.BeginRun(now);

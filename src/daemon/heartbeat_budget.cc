@@ -13,13 +13,15 @@ namespace {
 constexpr double kMaxCpuTimeRatio = 0.5;
 // The part of it for the streams of a switch whose heartbeats are suspended.
 constexpr int kSuspendedCpuTimeDivisor = 8;
+// Of the elapsed time. 100 real-time threads on a core can take a quarter of it.
+constexpr double kRealTimeFraction = 1.0 / 400;
 // A timely period pays for itself and for one late period.
 constexpr double kCreditPerTimelyPeriod = 2;
 constexpr double kCostDecay = 7.0 / 8;
 
 }  // namespace
 
-void HeartbeatBudget::RecordRun(const Usage& usage, Duration probe_period) {
+void HeartbeatBudget::RecordRun(const Usage& usage, Duration probe_period, Conditions conditions) {
   const Usage previous = std::exchange(usage_, usage);
   double period_count = ToSeconds(usage.time - previous.time) / ToSeconds(probe_period);
   const Duration cpu_time = usage.heartbeat_cpu_time - previous.heartbeat_cpu_time;
@@ -36,13 +38,17 @@ void HeartbeatBudget::RecordRun(const Usage& usage, Duration probe_period) {
     recent_cpu_time_s_ = kCostDecay * recent_cpu_time_s_ + ToSeconds(cpu_time);
   }
   if (recent_cpu_time_s_ <= 0) return;
-  const double earned_s = kMaxCpuTimeRatio * ToSeconds(batch_cpu_time);
+  double earned_s = kMaxCpuTimeRatio * ToSeconds(batch_cpu_time);
+  if (conditions.is_real_time)
+    earned_s += kRealTimeFraction * period_count * ToSeconds(probe_period);
   const auto timely_count =
       static_cast<double>(usage.timely_period_count - previous.timely_period_count);
   credit_ += earned_s / recent_cpu_time_s_ * recent_period_count_ +
              kCreditPerTimelyPeriod * timely_count - period_count;
   credit_ = std::clamp(credit_, 0.0, kMaxCreditPeriods);
-  is_suspended_ = is_suspended_ ? credit_ < kMaxCreditPeriods : credit_ == 0;
+  is_exhausted_ = is_exhausted_ ? credit_ < kMaxCreditPeriods : credit_ == 0;
+  is_suspended_ =
+      is_exhausted_ && (is_suspended_ || (credit_ == 0 && !conditions.are_neighbors_timely));
 }
 
 }  // namespace suvi

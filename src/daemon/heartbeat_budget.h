@@ -7,12 +7,16 @@ namespace suvi {
 // Decides whether a switch can afford the heartbeats that keep the links of late batches up; see
 // journal/control-budget.md.
 //
-// Only the batches earn credit: by the CPU time that they get, and by being on time, which shows
-// that none is missing. So the budget follows the CPU time that exists, whatever limits it.
+// Credit comes from the CPU time that the heartbeats are charged to. An ordinary thread shares the
+// batches' quota and scheduler group, so the batches earn it: by the CPU time that they get, and by
+// being on time, which shows that none is missing. A real-time thread is charged to neither, so it
+// also earns a part of the elapsed time.
 //
-// Heartbeats at less than their full rate keep no link up, and still cost CPU time. They are
-// therefore *suspended* once the credit is spent, and until it is full again. Meanwhile they are
-// charged what they would have cost, so they return only when the switch can sustain them.
+// The budget is *exhausted* once the credit is spent, and until it is full again. The thread then
+// preempts no batch. That suffices for a switch that alone is late. If its neighbors are late too,
+// all their heartbeats together could take the batches' time, and at less than their full rate they
+// keep no link up. They are therefore *suspended*, and meanwhile charged what they would have cost,
+// so they return only when the switch can sustain them.
 class HeartbeatBudget {
  public:
   // Totals since the switch has started.
@@ -24,16 +28,25 @@ class HeartbeatBudget {
     uint64_t timely_period_count = 0;
   };
 
+  // As of one run.
+  struct Conditions {
+    // The thread has a real-time policy whenever it preempts.
+    bool is_real_time = false;
+    // See HeartbeatAgent::AreLocalNeighborsTimely.
+    bool are_neighbors_timely = false;
+  };
+
   // The credit of a switch without any batch lasts this long. Its neighbors avoid it by then.
   static constexpr double kMaxCreditPeriods = 32;
 
   explicit HeartbeatBudget(const Usage& usage) : usage_(usage) {}
 
+  [[nodiscard]] bool is_exhausted() const { return is_exhausted_; }
   [[nodiscard]] bool is_suspended() const { return is_suspended_; }
   // While they are suspended: whether the batches have paid for all runs, which then send streams.
   [[nodiscard]] bool CanAffordRun() const { return debt_ == Duration::zero(); }
   // Call it after each wake-up of the heartbeats' thread.
-  void RecordRun(const Usage& usage, Duration probe_period);
+  void RecordRun(const Usage& usage, Duration probe_period, Conditions conditions);
 
  private:
   Usage usage_;
@@ -44,6 +57,7 @@ class HeartbeatBudget {
   double recent_period_count_ = 0;
   // The CPU time of the current suspension that the batches have yet to pay for.
   Duration debt_{};
+  bool is_exhausted_ = false;
   bool is_suspended_ = false;
 };
 

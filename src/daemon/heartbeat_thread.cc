@@ -33,7 +33,8 @@ struct SchedulerAttributes {
 // Takes the first of these that is permitted, or only the last unless `preempts`: the lowest
 // real-time priority, the highest weight, or `base_nice`. With the last two, Linux 6.12 and later
 // run a thread with a short time slice first. Up to 6.5, a thread that has slept goes first anyway.
-void SetSchedulingPriority(bool preempts, int base_nice) {
+// Returns whether the thread has got the real-time priority.
+bool SetSchedulingPriority(bool preempts, int base_nice) {
   constexpr uint64_t kMinSliceNs = 100'000;
   const auto choices =
       std::to_array<SchedulerAttributes>({{.policy = SCHED_FIFO, .priority = 1},
@@ -41,8 +42,9 @@ void SetSchedulingPriority(bool preempts, int base_nice) {
                                           {.nice = base_nice, .runtime_ns = kMinSliceNs}});
   for (const SchedulerAttributes& attributes :
        std::span(choices).last(preempts ? choices.size() : 1)) {
-    if (syscall(SYS_sched_setattr, 0, &attributes, 0) == 0) return;
+    if (syscall(SYS_sched_setattr, 0, &attributes, 0) == 0) return attributes.policy == SCHED_FIFO;
   }
+  return false;
 }
 
 FileDescriptor CreateTimer() {
@@ -128,7 +130,8 @@ void HeartbeatThread::FinishBatch(TimePoint deadline) {
 void HeartbeatThread::Run() {
   pthread_setname_np(pthread_self(), "heartbeat");
   const int base_nice = nice(0);
-  SetSchedulingPriority(/*preempts=*/true, base_nice);
+  bool preempts = true;
+  const bool is_real_time = SetSchedulingPriority(preempts, base_nice);
   HeartbeatBudget budget(MeasureUsage());
   TimePoint deadline = GetMonotonicTime();
   while (true) {
@@ -144,11 +147,15 @@ void HeartbeatThread::Run() {
     const TimePoint now = GetMonotonicTime();
     if (!budget.is_suspended() || budget.CanAffordRun() || now >= GetKeepaliveTime())
       deadline = RunAgent(now);
-    budget.RecordRun(MeasureUsage(), period);
-    if (std::exchange(state().is_suspended, budget.is_suspended()) != budget.is_suspended()) {
-      SetSchedulingPriority(/*preempts=*/!budget.is_suspended(), base_nice);
-      deadline = run_time_;
+    budget.RecordRun(MeasureUsage(), period,
+                     {.is_real_time = is_real_time,
+                      .are_neighbors_timely = heartbeat_.AreLocalNeighborsTimely()});
+    if (preempts == budget.is_exhausted()) {
+      preempts = !preempts;
+      SetSchedulingPriority(preempts, base_nice);
     }
+    if (std::exchange(state().is_suspended, budget.is_suspended()) != budget.is_suspended())
+      deadline = run_time_;
   }
 }
 

@@ -33,6 +33,7 @@ class EmulatedHeartbeat final : private HeartbeatPorts {
   void BeginRun(TimePoint now);
   void HandleDatagram(PortIndex port, Bytes datagram, TimePoint arrival_time);
   TimePoint FinishRun();
+  [[nodiscard]] bool AreLocalNeighborsTimely() const { return agent_.AreLocalNeighborsTimely(); }
 
  private:
   [[nodiscard]] bool IsSwitchHung() override { return output_.IsSwitchHung(); }

@@ -138,6 +138,9 @@ void HeartbeatAgent::RecordHeartbeat(PortIndex port, const Heartbeat& heartbeat,
 
   peer.session_tag = heartbeat.session_tag;
   peer.session_timestamp = heartbeat.timestamp;
+  // A suspended neighbor does not say that it is late, but it sends only streams.
+  peer.timely_arrival_time =
+      heartbeat.is_late || heartbeat.is_unanswered ? kDistantPast : arrival_time;
   link.session_arrival_time.Advance(arrival_time);
   if (state_.is_suspended || (!heartbeat.is_late && !IsLate())) return;
   link.late_arrival_time.Advance(arrival_time);
@@ -169,6 +172,17 @@ TimePoint HeartbeatAgent::FinishRun() {
   if (state_.wake_time.Get() > now_) return deadline;
   // wake_time announces only the first event.
   return std::min({deadline, late_time_ > now_ ? late_time_ : kNever, round_time_});
+}
+
+bool HeartbeatAgent::AreLocalNeighborsTimely() const {
+  size_t local_count = 0;
+  size_t timely_count = 0;
+  for (size_t port = 0; port < peers_.size(); ++port) {
+    if (config_.IsRemote(port)) continue;
+    ++local_count;
+    if (now_ - peers_[port].timely_arrival_time < GetDeadInterval()) ++timely_count;
+  }
+  return timely_count > 0 && 2 * timely_count >= local_count;
 }
 
 TimePoint HeartbeatAgent::ServeLink(PortIndex port, bool is_round_due) {

@@ -48,6 +48,9 @@ class HeartbeatAgent {
   // there is no deadline, when a heartbeat arrives. A wake-up costs as much as several heartbeats.
   TimePoint FinishRun();
 
+  // Whether at least half of the neighbors on this machine answer, and are not late themselves.
+  [[nodiscard]] bool AreLocalNeighborsTimely() const;
+
  private:
   using Key = std::array<uint8_t, 16>;
 
@@ -65,6 +68,8 @@ class HeartbeatAgent {
     uint64_t session_timestamp = 0;
     // When the neighbor's stream was last heard.
     TimePoint stream_arrival_time = kDistantPast;
+    // Of the newest heartbeat within a session, or kDistantPast if its sender was not timely.
+    TimePoint timely_arrival_time = kDistantPast;
     // kNever while the link has no stream.
     TimePoint next_stream_time = kNever;
     // When HeartbeatPorts::HasSendBacklog last held.

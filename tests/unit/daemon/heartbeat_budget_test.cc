@@ -28,17 +28,36 @@ class HeartbeatBudgetTest : public testing::Test {
 
   void RecordRun() {
     idle_period_count_ = 0;
-    usage_.heartbeat_cpu_time += kRunCpuTime;
-    budget_.RecordRun(usage_, kPeriod);
+    usage_.heartbeat_cpu_time += run_cpu_time_;
+    budget_.RecordRun(usage_, kPeriod, conditions_);
   }
 
   HeartbeatBudget::Usage usage_;
   HeartbeatBudget budget_{usage_};
+  HeartbeatBudget::Conditions conditions_;
+  Duration run_cpu_time_ = kRunCpuTime;
   int idle_period_count_ = 0;
 };
 
-TEST_F(HeartbeatBudgetTest, ElapsedTimeEarnsNoCredit) {
+TEST_F(HeartbeatBudgetTest, ElapsedTimeEarnsAnOrdinaryThreadNoCredit) {
+  run_cpu_time_ = 1us;
   EXPECT_EQ(RunPeriods(10'000, 0us), HeartbeatBudget::kMaxCreditPeriods);
+}
+
+TEST_F(HeartbeatBudgetTest, RealTimeThreadNeedsNoBatchWithinItsPartOfTheElapsedTime) {
+  conditions_.is_real_time = true;
+  run_cpu_time_ = 2 * kPeriod / 500;
+  EXPECT_EQ(RunPeriods(10'000, 0us), 10'000);
+  run_cpu_time_ = 2 * kPeriod / 200;
+  EXPECT_LE(RunPeriods(10'000, 0us), 3 * HeartbeatBudget::kMaxCreditPeriods);
+}
+
+TEST_F(HeartbeatBudgetTest, SwitchThatAloneIsLateIsNotSuspended) {
+  conditions_.are_neighbors_timely = true;
+  EXPECT_EQ(RunPeriods(10'000, 0us), 10'000);
+  EXPECT_TRUE(budget_.is_exhausted());
+  conditions_.are_neighbors_timely = false;
+  EXPECT_EQ(RunPeriods(10'000, 0us), 2);
 }
 
 TEST_F(HeartbeatBudgetTest, HeartbeatsThatTakeAQuarterOfTheBatchesCpuTimeContinue) {
