@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/errors.h"
+#include "daemon/batch_priority.h"
 
 namespace suvi {
 namespace {
@@ -105,6 +106,7 @@ void HeartbeatThread::StartThread() {
   pthread_t thread = 0;
   const int error = pthread_create(&thread, &attributes, run, this);
   pthread_attr_destroy(&attributes);
+  ApplyBatchNiceValue();
   if (error == 0) {
     thread_ = thread;
   } else {

@@ -85,6 +85,22 @@ def test_switch_that_waits_for_a_core_keeps_its_links_up(
     assert sum(link["down_transitions"] for link in fabric.query("stats")["links"]) == 0
 
 
+def test_low_weight_of_a_packed_tor_spares_its_heartbeats(
+        make_fabric: Callable[[], Fabric]) -> None:
+    base_nice = os.getpriority(os.PRIO_PROCESS, 0)
+    if base_nice > 15:
+        pytest.skip("needs room for higher nice values")
+    fabric = make_fabric()
+    fabric.generate(pods=1, tors_per_pod=16, aggs_per_pod=1, spines_per_plane=0, hosts_per_rack=1)
+    fabric.start(prefix=["taskset", "-c", str(max(os.sched_getaffinity(0)))])
+    pid = fabric.get_switch("tor-0-0")["pid"]
+    wait_until(lambda: len(os.listdir(f"/proc/{pid}/task")) > 1)
+    # The ToR has an eighth of the agg's ports.
+    wait_until(lambda: os.getpriority(os.PRIO_PROCESS, pid) == min(base_nice + 9, 19))
+    (thread_id,) = set(map(int, os.listdir(f"/proc/{pid}/task"))) - {pid}
+    assert os.getpriority(os.PRIO_PROCESS, thread_id) <= base_nice + 3
+
+
 def test_links_of_a_switch_whose_main_thread_hangs_are_removed(
         make_fabric: Callable[[], Fabric]) -> None:
     fabric = make_fabric()

@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "base/errors.h"
+#include "daemon/batch_priority.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/io/file_tail.h"
 #include "management/launch/switch_program.h"
@@ -22,6 +23,7 @@ namespace {
 struct ChildContext {
   const char* program;
   const char* const* arguments;
+  const char* const* environment;
   const char* lock_path;
   off_t lock_offset;
   const char* log_path;
@@ -71,7 +73,8 @@ const char* ExecuteSwitch(const ChildContext& context) {
   }
   close_range(lock_descriptor + 1, ~0U, 0);
   ResetSignals();
-  execv(context.program, const_cast<char* const*>(context.arguments));
+  execve(context.program, const_cast<char* const*>(context.arguments),
+         const_cast<char* const*>(context.environment));
   return context.program;
 }
 
@@ -119,8 +122,16 @@ void SwitchProcess::SpawnProgram(const std::filesystem::path& program,
   const auto lock_path = GetPath(kLockExtension);
   const auto log_path = GetPath(kLogExtension);
   arguments.push_back(nullptr);
+  const int base_nice = getpriority(PRIO_PROCESS, 0);
+  const std::string nice_setting =
+      std::string(kBatchNiceVariable) + "=" + std::to_string(base_nice + options.nice_increment);
+  std::vector<const char*> environment;
+  if (options.nice_increment > kMaxStartNiceIncrement) environment.push_back(nice_setting.c_str());
+  for (char** setting = environ; *setting != nullptr; ++setting) environment.push_back(*setting);
+  environment.push_back(nullptr);
   ChildContext context = {.program = program.c_str(),
                           .arguments = arguments.data(),
+                          .environment = environment.data(),
                           .lock_path = lock_path.c_str(),
                           .lock_offset = is_successor ? kSuccessorLockOffset : kOwnerLockOffset,
                           .log_path = log_path.c_str(),
@@ -143,12 +154,13 @@ void SwitchProcess::SpawnProgram(const std::filesystem::path& program,
     throw std::system_error(context.error_number, std::generic_category(),
                             operation + ": " + context.failed_operation);
   }
+  setpriority(PRIO_PROCESS, pid,
+              base_nice + std::min(options.nice_increment, kMaxStartNiceIncrement));
   // Only now, or each exec would wait for the switches that already start on the same processor.
   // This fails if the caller's cpuset has none of the processors; the inherited mask then stays.
   cpu_set_t mask = {};
   for (const int cpu : options.cpus) CPU_SET(cpu, &mask);
   sched_setaffinity(pid, sizeof(mask), &mask);
-  setpriority(PRIO_PROCESS, pid, getpriority(PRIO_PROCESS, 0) + options.nice_increment);
 }
 
 bool SwitchProcess::HasSuccessor() const { return FindLockHolder(kSuccessorLockOffset) != 0; }

@@ -20,7 +20,7 @@ namespace suvi {
 struct SpawnOptions {
   // The processors that the switch may use.
   std::vector<int> cpus;
-  // Added to the caller's nice value.
+  // Added to the caller's nice value, for a switch's batches; see daemon/batch_priority.h.
   int nice_increment = 0;
   // A switch always leads a process group. Without a session of its own, it shares the caller's
   // scheduler autogroup, but the kernel resumes it if it is paused when the caller exits.
