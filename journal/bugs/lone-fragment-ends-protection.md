@@ -7,4 +7,4 @@
 - **Not built:** a timeout that grows with the time since the last one. It renews itself in the same way. With a bucket of one timeout, a lone fragment would still expose the datagrams of the next 5 s.
 - **Tests:** `TwoConnectionsTest.DatagramsAreStillAwaitedAfterOneLoneFragment` and `DatagramsAreAwaitedAgainOnceTheLoneFragmentsHaveEnded`.
 - **Cost:** A series of lone fragments begins with two waits instead of one, so `WaitsForIncompleteDatagramsDoNotFollowEachOther` expects 700 ms instead of 500.
-- **Limit:** While a connection leaves more than one datagram in 5 s incomplete, the others pass its paused datagrams without a bound. The port cannot tell those from the incomplete ones, and waiting for each would stop the other connections.
+- **Limit:** While a connection leaves more than one datagram in 5 s incomplete, the others pass its paused datagrams without a bound. The port cannot tell those from the incomplete ones, and waiting for each would stop the other connections. `TwoConnectionsKnownIssueTest` shows it.

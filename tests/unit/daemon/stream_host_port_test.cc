@@ -1,6 +1,7 @@
 #include "daemon/io/stream_host_port.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/ioctl.h>
 
 #include <numeric>
@@ -213,7 +214,7 @@ TEST_F(TwoConnectionsTest, WaitsForIncompleteDatagramsDoNotFollowEachOther) {
     ReadIds(kAllClasses, time);
     SendOtherDatagrams();
     ReadIds(kAllClasses, time);
-    EXPECT_EQ(port.GetMaxUnreadSize() > 0, round < 4) << round;
+    ASSERT_EQ(port.GetMaxUnreadSize() > 0, round < 4) << round;
   }
 }
 
@@ -232,6 +233,15 @@ TEST_F(TwoConnectionsTest, DatagramsAreAwaitedAgainOnceTheLoneFragmentsHaveEnded
       EXPECT_EQ(distance, 8) << second;
     }
   }
+}
+
+using TwoConnectionsKnownIssueTest = TwoConnectionsTest;
+
+TEST_F(TwoConnectionsKnownIssueTest, DatagramIsAwaitedAmidLoneFragments) {
+  for (uint16_t second = 0; second < 2; ++second)
+    ExpireLoneFragment(50 + second, std::chrono::seconds(second));
+  const size_t distance = MeasurePausedDatagram(100, std::chrono::seconds(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(distance, 8), "distance");
 }
 
 TEST_F(TwoConnectionsTest, DatagramsWithOneIdentificationDoNotInterleave) {
