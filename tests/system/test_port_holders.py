@@ -244,7 +244,17 @@ def test_clients_connect_although_the_queues_of_paused_holders_are_full(pair):
     first = fabric.connect_host(0)
     assert [int(second.receive_udp()) for _ in range(500)] == list(range(500))
     holders.send_signal(signal.SIGCONT, 0, 1)
-    holders.wait_for_ports(4)
+
+    # Their queues can end with a connection that the ToR has closed, in place of the newest.
+    def list_switch_descriptors():
+        targets = set()
+        for switch in fabric.query("status")["switches"]:
+            for path in Path(f"/proc/{switch['pid']}/fd").iterdir():
+                with contextlib.suppress(OSError):
+                    targets.add(os.readlink(path))
+        return targets
+
+    wait_until(lambda: holders.wait_for_ports(4) <= list_switch_descriptors())
     assert_ports_survive_restart(fabric, first, second)
 
 

@@ -50,6 +50,10 @@ class HolderClient {
   // HoldConnection must follow if the socket is open. It waits for a child process to run.
   std::pair<FileDescriptor, uint64_t> AcceptConnection(HostPortIndex port,
                                                        const FileDescriptor& listener);
+  // False if AcceptConnection needs no child process.
+  [[nodiscard]] bool HasOpenChannel() const {
+    return channels_[0].socket.is_open() || channels_[1].socket.is_open();
+  }
   // The socket must stay open while the handle exists.
   [[nodiscard]] Handle HoldConnection(HostPortIndex port, const FileDescriptor& socket,
                                       uint64_t id);

@@ -349,6 +349,8 @@ void StreamHostPort::AcceptConnections(TimePoint now) {
     traffic_class == kDefaultClass ? AcceptMainConnection(std::move(socket), entry_id)
                                    : AddConnection(input, std::move(socket), entry_id);
     if (input.OpenFile(now)) input.remaining_read_size = max_read_size_;
+    // A client can connect faster than child processes accept, and would hold up the batch.
+    if (storage_.holders->HasOpenChannel()) return;
   }
 }
 

@@ -3,11 +3,14 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <sys/ioctl.h>
+#include <sys/un.h>
 
+#include <fstream>
 #include <numeric>
 #include <thread>
 
 #include "base/random.h"
+#include "daemon/daemon_interface.h"
 #include "daemon/socket_test_support.h"
 #include "offload_test_support.h"
 
@@ -412,6 +415,23 @@ TEST_F(StreamHostPortTest, WritesToANewClientWhileManyOldConnectionsAreUnread) {
   EXPECT_EQ(WriteFrame("reply"), 1);
   EXPECT_EQ(ReceiveWaitingText(client), EncodeFrame("reply"));
   EXPECT_EQ(ReadUntilIdle().size(), 100);
+}
+
+TEST_F(StreamHostPortTest, BatchWaitsForOneAcceptingProcessAtMost) {
+  const std::filesystem::path run_directory = storage.Get().input_path.parent_path();
+  std::ofstream(run_directory / GetStateFileName("tor")).close();
+  const FileDescriptor holder(socket(AF_UNIX, SOCK_DGRAM, 0));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  (run_directory / GetHolderSocketName(0)).string().copy(address.sun_path, sizeof address.sun_path);
+  ASSERT_EQ(bind(holder.get(), reinterpret_cast<sockaddr*>(&address), sizeof address), 0);
+  storage.Get().holders->Synchronize({});
+  std::vector<FileDescriptor> clients(3);
+  for (FileDescriptor& client : clients) client = ConnectClient(path);
+  for (const FileDescriptor& client : clients) {
+    BeginBatch(false);
+    EXPECT_EQ(WriteFrame("reply"), 1);
+    EXPECT_EQ(ReceiveWaitingText(client), EncodeFrame("reply"));
+  }
 }
 
 TEST_F(StreamHostPortTest, CloseIsProgressOnlyIfTheClientHasReadEverything) {
