@@ -7,3 +7,4 @@
 - **The same mistake elsewhere:** a tunnel's flow can have packets of both kinds, and an overflow dropped that flow's oldest frame of either. It now drops only frames of the unpaused queue.
 - **Test:** `test_forwarded_flood_in_a_tunnel_loses_only_its_own_packets`, `OnlyPacketsWithASocketArePaused`, `OverflowSparesThePausableFramesOfTheLargestFlow`.
 - **Cost:** a bridged guest with the host's address loses UDP beyond 4,096 frames, as the manual says, and no longer beyond 65,536. In a tunnel, own and forwarded packets can pass each other; each inner flow keeps its order.
+- **Later:** choosing by each packet's socket [reordered flows](bridge-detaches-packets-from-sockets.md), and was replaced.

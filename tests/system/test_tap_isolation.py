@@ -62,10 +62,10 @@ def test_forwarded_flood_in_a_tunnel_loses_only_its_own_packets(make_fabric) -> 
           open_udp_socket(namespaces[1], "10.9.0.2") as receiver):
         fabric.run("fault", "pause", "tor-0")
         for number in range(100):
-            for _ in range(200):
-                flooder.sendto(bytes(1300), ("10.9.0.2", 9))
+            for _ in range(800):
+                flooder.sendto(bytes(100), ("10.9.0.2", 9))
             send_numbers(sender, "10.9.0.2", [number], size=4)
-        assert read_qdiscs(namespaces[0])["root"]["qlen"] <= 4096 + 100
+        assert read_qdiscs(namespaces[0])["root"]["qlen"] <= 65_536 + 4096 + 100
         fabric.run("fault", "resume", "tor-0")
         assert receive_numbers(receiver, 100) == list(range(100))
 

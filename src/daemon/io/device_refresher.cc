@@ -113,7 +113,9 @@ void DeviceRefresher::SetLinkRate() try {
 }
 
 void DeviceRefresher::RestoreNeighbors() try {
-  if (may_add_neighbors_) neighbors_.AddEntries();
+  if (!may_add_neighbors_) return;
+  if (QueryBridgeState()) neighbors_.AddBridgeEntry();
+  neighbors_.AddEntries();
 } catch (const std::system_error& error) {
   // The owner of a listed device may lack CAP_NET_ADMIN.
   may_add_neighbors_ = error.code().value() != EPERM;
@@ -121,15 +123,19 @@ void DeviceRefresher::RestoreNeighbors() try {
     PrintWarning(fmt::format("cannot restore a host's neighbor entries: {}", error.what()));
 }
 
-bool DeviceRefresher::IsForwarding() try {
+std::optional<uint8_t> DeviceRefresher::QueryBridgeState() {
   const std::vector<std::byte> response = QueryLink();
   const auto link = FindAttribute(std::span(response).subspan(sizeof(ifinfomsg)), IFLA_LINKINFO);
   const auto kind = FindAttribute(link, IFLA_INFO_SLAVE_KIND);
   if (kind.empty() || std::string_view(reinterpret_cast<const char*>(kind.data())) != "bridge") {
-    return true;
+    return std::nullopt;
   }
   const auto state = FindAttribute(FindAttribute(link, IFLA_INFO_SLAVE_DATA), IFLA_BRPORT_STATE);
-  return state.empty() || state[0] == std::byte{BR_STATE_FORWARDING};
+  return state.empty() ? uint8_t{BR_STATE_FORWARDING} : static_cast<uint8_t>(state[0]);
+}
+
+bool DeviceRefresher::IsForwarding() try {
+  return QueryBridgeState().value_or(BR_STATE_FORWARDING) == BR_STATE_FORWARDING;
 } catch (const std::system_error&) {
   // The device is gone, which its descriptor reports.
   return true;

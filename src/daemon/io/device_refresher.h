@@ -36,6 +36,8 @@ class DeviceRefresher {
  private:
   std::vector<std::byte> QueryLink();
   void RestoreNeighbors();
+  // Returns nothing unless the device is a bridge's port.
+  std::optional<uint8_t> QueryBridgeState();
   void RestoreQdiscs(const std::function<bool()>& is_idle);
   void SetLinkRate();
 

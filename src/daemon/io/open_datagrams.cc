@@ -9,7 +9,8 @@ namespace {
 // restart. With a count below that of the queues with fragments, the awaited queues could overtake
 // a datagram in turns, without end.
 constexpr size_t kMaxOvertakingCount = 24;
-static_assert(2 * kTapQueueCount <= 64);
+// kDiscardQueue adds no fragments.
+static_assert(2 * (kTapQueueCount - 1) <= 64);
 constexpr size_t kMaxDatagramCount = 128;
 
 }  // namespace

@@ -16,6 +16,15 @@ NetlinkRequest MakeRequest(int device_index, IpAddress address) {
       .AddAddress(NDA_DST, address);
 }
 
+NetlinkRequest MakeBridgeRequest(int device_index, const MacAddress& mac) {
+  // NUD_NOARP makes it static, whereas a permanent entry is an address of the bridge itself.
+  return NetlinkRequest(ndmsg{.ndm_family = AF_BRIDGE,
+                              .ndm_ifindex = device_index,
+                              .ndm_state = NUD_NOARP,
+                              .ndm_flags = NTF_MASTER})
+      .AddAttribute(NDA_LLADDR, mac);
+}
+
 }  // namespace
 
 void PermanentNeighbors::AddEntries() {
@@ -39,18 +48,29 @@ void PermanentNeighbors::AddEntries() {
   }
 }
 
+void PermanentNeighbors::AddBridgeEntry() {
+  socket_.SendRequest(RTM_NEWNEIGH, NLM_F_CREATE | NLM_F_REPLACE | NLM_F_ACK,
+                      MakeBridgeRequest(device_index_, AddressPlan::GetGatewayMac(host_.rack)));
+}
+
 void RemovePermanentNeighbors(const std::string& device_name) try {
   const auto device_index = static_cast<int>(if_nametoindex(device_name.c_str()));
   RouteSocket socket;
-  for (const auto& entry : socket.RequestDump(RTM_GETNEIGH, ndmsg{})) {
-    ndmsg header{};
-    std::memcpy(&header, entry.data(), sizeof header);
-    const auto mac = ReadAttribute<ndmsg, MacAddress>(entry, NDA_LLADDR);
-    if (header.ndm_ifindex == device_index && header.ndm_state == NUD_PERMANENT &&
-        mac == AddressPlan::GetGatewayMac(LoadInteger<RackId>(&mac[4]))) {
+  for (const uint8_t family : {AF_UNSPEC, AF_BRIDGE}) {
+    for (const auto& entry : socket.RequestDump(RTM_GETNEIGH, ndmsg{.ndm_family = family})) {
+      ndmsg header{};
+      std::memcpy(&header, entry.data(), sizeof header);
+      const auto mac = ReadAttribute<ndmsg, MacAddress>(entry, NDA_LLADDR);
+      if (header.ndm_ifindex != device_index ||
+          header.ndm_state != (family == AF_BRIDGE ? NUD_NOARP : NUD_PERMANENT) ||
+          mac != AddressPlan::GetGatewayMac(LoadInteger<RackId>(&mac[4]))) {
+        continue;
+      }
       socket.SendRequest(
           RTM_DELNEIGH, NLM_F_ACK,
-          MakeRequest(device_index, ReadAddress<ndmsg>(entry, NDA_DST, header.ndm_family)));
+          family == AF_BRIDGE
+              ? MakeBridgeRequest(device_index, mac)
+              : MakeRequest(device_index, ReadAddress<ndmsg>(entry, NDA_DST, header.ndm_family)));
     }
   }
 } catch (const std::system_error&) {

@@ -18,6 +18,10 @@ class PermanentNeighbors {
 
   // Replaces existing entries. Throws std::system_error.
   void AddEntries();
+  // For a device that is a bridge's port. Nothing else teaches the bridge the ToR's MAC address
+  // while the host only sends, and the copies that it floods are charged to no socket. Throws
+  // std::system_error.
+  void AddBridgeEntry();
   // For other requests in the namespace, which then need no descriptor of their own.
   RouteSocket& socket() { return socket_; }
 
@@ -29,7 +33,7 @@ class PermanentNeighbors {
 };
 
 // Deletes the permanent entries with a ToR's MAC address from a device in the calling thread's
-// network namespace, if the caller has the right to.
+// network namespace and from its bridge, if the caller has the right to.
 void RemovePermanentNeighbors(const std::string& device_name);
 
 }  // namespace suvi

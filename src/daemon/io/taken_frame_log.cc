@@ -31,6 +31,12 @@ void AddLeftFrames(SteeringChoice& choice, size_t frame_count) {
   StoreCount(choice.left_state, choice.left_state + increment);
 }
 
+void AddTakenCount(FrameCounterValue& value, size_t queue_index, size_t frame_count) {
+  uint64_t& taken_count = value.taken_counts[queue_index];
+  StoreCount(taken_count, std::min<uint64_t>(taken_count + frame_count,
+                                             LoadCount(value.sent.entered_counts[queue_index])));
+}
+
 }  // namespace
 
 TakenFrameLog::TakenFrameLog(const FileDescriptor& counter) {
@@ -43,8 +49,14 @@ TakenFrameLog::TakenFrameLog(const FileDescriptor& counter) {
 }
 
 void TakenFrameLog::AddRead(size_t queue_index, Bytes frame, size_t frame_count) {
-  if (!value_ || queue_index == kUnpausedQueue) return;
-  if (const std::optional<size_t> index = GetFlowSlotIndex(frame)) {
+  if (!value_) return;
+  if (queue_index == kDiscardQueue) {
+    AddTakenCount(*value_, queue_index, frame_count);
+  } else if (queue_index == kUnpausedQueue) {
+    if (const std::optional<size_t> index = GetSourceSlotIndex(frame)) {
+      AddLeftFrames(value_->source_slots[*index], frame_count);
+    }
+  } else if (const std::optional<size_t> index = GetFlowSlotIndex(frame)) {
     AddLeftFrames(value_->flow_slots[*index], frame_count);
   }
 }
@@ -76,9 +88,7 @@ void TakenFrameLog::AddTaken(size_t queue_index, Bytes frame, size_t frame_count
 
 void TakenFrameLog::Flush() {
   if (frame_count_ == 0) return;
-  uint64_t& taken_count = value_->taken_counts[queue_index_];
-  StoreCount(taken_count,
-             taken_count + std::min<uint64_t>(frame_count_, CountPendingFrames(queue_index_)));
+  AddTakenCount(*value_, queue_index_, frame_count_);
   if (group_ != nullptr) AddLeftFrames(*group_, frame_count_);
   frame_count_ = 0;
 }
@@ -107,7 +117,8 @@ bool TakenFrameLog::Settle(const SentFrameCounts& counts, bool is_synchronized) 
     return std::ranges::all_of(groups, settle_choice);
   };
   if (std::ranges::all_of(value_->groups, settle_groups) &&
-      std::ranges::all_of(value_->flow_slots, settle_choice)) {
+      std::ranges::all_of(value_->flow_slots, settle_choice) &&
+      std::ranges::all_of(value_->source_slots, settle_choice)) {
     settled_count_ = entered_count;
   }
   return true;

@@ -234,8 +234,9 @@ size_t TapInputQueue::Push(const VirtioHeader& header, Bytes buffer, TimePoint n
 
 void TapInputQueue::AddFrames(const FrameSegmenter& read, size_t queue_index, TimePoint now) {
   const bool is_unpaused = queue_index == kUnpausedQueue;
-  if (is_unpaused &&
-      std::max(read.buffer().size(), read.frame_count() * GetCharge(0)) > limits_.capacity) {
+  if (queue_index == kDiscardQueue ||
+      (is_unpaused &&
+       std::max(read.buffer().size(), read.frame_count() * GetCharge(0)) > limits_.capacity)) {
     while (store_.unqueued_count() > 0) store_.Refuse(read);
     return;
   }

@@ -28,13 +28,13 @@ struct SentFrameCounts {
   std::array<uint64_t, kTapQueueCount> entered_counts{};
 };
 
-// A flow slot or a group; see tap_steering.h.
+// A source slot, a flow slot or a group; see tap_steering.h.
 struct SteeringChoice {
   static constexpr int kCountShift = 8;
   static constexpr uint32_t kChoiceMask = (1 << kCountShift) - 1;
 
-  // The number of entered frames, modulo 2^24, above the choice: a slot's class, or a group's
-  // queue.
+  // The number of entered frames, modulo 2^24, above the choice: whether a source slot is
+  // pausable, a flow slot's class, or a group's queue.
   uint32_t state = 0;
   // The ToR's count, above zeros.
   uint32_t left_state = 0;
@@ -44,6 +44,7 @@ struct SteeringChoice {
 inline constexpr size_t kSteeringGroupCount = 2 * size_t{256};
 // A flow beside n paused flows of other classes shares the pause of one in n of 4,096 cases.
 inline constexpr size_t kFlowSlotCount = 2 * size_t{4096};
+inline constexpr size_t kSourceSlotCount = 1024;
 // A hash of a datagram's key selects a bucket, which the program searches whole.
 inline constexpr size_t kDatagramBucketCount = 256;
 inline constexpr size_t kDatagramBucketLength = 32;
@@ -64,6 +65,7 @@ struct FrameCounterValue {
   std::array<uint64_t, kDatagramBucketCount * kDatagramBucketLength> datagram_classes{};
   std::array<PerClass<SteeringChoice>, kSteeringGroupCount> groups{};
   std::array<SteeringChoice, kFlowSlotCount> flow_slots{};
+  std::array<SteeringChoice, kSourceSlotCount> source_slots{};
 };
 
 FileDescriptor CreateFrameCounter();

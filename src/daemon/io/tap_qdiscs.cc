@@ -124,7 +124,7 @@ bool OpenPlug(const TapQdiscs& qdiscs, RouteSocket& socket, size_t index) try {
 }
 
 void AddFifo(const TapQdiscs& qdiscs, RouteSocket& socket, size_t index) {
-  const bool is_unpaused = qdiscs.queue_count > 1 && index == kUnpausedQueue;
+  const bool is_unpaused = qdiscs.queue_count > 1 && !IsPausableQueue(index);
   const uint32_t length =
       IsTcpQueue(index) || qdiscs.queue_count == 1 ? kMixedFifoLength : kFifoLength;
   socket.SendRequest(RTM_NEWQDISC, kReplaceFlags,

@@ -17,7 +17,7 @@ namespace suvi {
 struct TapQdiscs {
   // `index` is that of a queue of the device, from 0 to queue_count.
   [[nodiscard]] bool HasTokenBucket(size_t index) const {
-    return !has_backpressure && (queue_count == 1 || index != kUnpausedQueue);
+    return !has_backpressure && (queue_count == 1 || IsPausableQueue(index));
   }
   // A full bucket's tokens, and those that a packet takes beyond one for each byte.
   [[nodiscard]] uint32_t GetCredit(size_t index) const;

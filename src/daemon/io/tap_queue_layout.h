@@ -13,10 +13,9 @@
 
 namespace suvi {
 
-// Frames that are not IP, neighbor discovery, and packets other than TCP that are charged to no
-// socket, such as forwarded ones. Nothing can be blocked for them, so the ToR always reads this
-// queue, and drops from its largest flows. It is also the only queue of a user's device that
-// cannot be paused.
+// Frames that are not IP, neighbor discovery, and forwarded packets other than TCP whose source has
+// no sockets. Nothing can be blocked for them, so the ToR always reads this queue, and drops from
+// its largest flows. It is also the only queue of a user's device that cannot be paused.
 inline constexpr size_t kUnpausedQueue = 0;
 // The first of one for each class. TCP slows down on ECN marks, so its backlog can be in the ToR,
 // where each flow has its turn. Further destinations take an empty one from kFirstSharedTcpQueue.
@@ -30,12 +29,19 @@ inline constexpr size_t kFirstSharedQueue = kFirstHashedQueue + kTrafficClassCou
 inline constexpr size_t kSharedQueueCount = 14;
 inline constexpr size_t kFirstSharedTcpQueue = kFirstSharedQueue + kSharedQueueCount;
 inline constexpr size_t kSharedTcpQueueCount = 8;
-inline constexpr size_t kTapQueueCount = kFirstSharedTcpQueue + kSharedTcpQueueCount;
+// A steering program cannot drop a packet, so the ToR drops all that this queue gets.
+inline constexpr size_t kDiscardQueue = kFirstSharedTcpQueue + kSharedTcpQueueCount;
+inline constexpr size_t kTapQueueCount = kDiscardQueue + 1;
 
 using TapQueueSet = std::bitset<kTapQueueCount>;
 
 constexpr bool IsTcpQueue(size_t index) {
-  return (index >= kTcpQueue && index < kIcmpQueue) || index >= kFirstSharedTcpQueue;
+  return (index >= kTcpQueue && index < kIcmpQueue) ||
+         (index >= kFirstSharedTcpQueue && index < kDiscardQueue);
+}
+
+constexpr bool IsPausableQueue(size_t index) {
+  return index != kUnpausedQueue && index != kDiscardQueue;
 }
 
 // Of a class's queue from kTcpQueue, or from kFirstHashedQueue. The default class comes first.
@@ -45,5 +51,7 @@ constexpr size_t GetQueueOffset(TrafficClass traffic_class) {
 
 // In frames, of the backlog that cannot be paused: 50 ms of full-size frames at 1 Gbit/s.
 inline constexpr int kTapQueueLength = 4096;
+// A pausable queue with this many frames takes only TCP and packets that have a socket.
+inline constexpr int kMaxSocketlessBacklog = 65536;
 
 }  // namespace suvi

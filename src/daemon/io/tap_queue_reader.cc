@@ -62,7 +62,7 @@ void TapQueueReader::BeginBatch() {
 }
 
 size_t TapQueueReader::GetBacklogLimit(size_t layout_index) const {
-  if (layout_index == kUnpausedQueue) return SIZE_MAX;
+  if (!IsPausableQueue(layout_index)) return SIZE_MAX;
   if (is_input_file_full_ || input_.MustYieldSpace(layout_index)) return 0;
   return IsTcpQueue(layout_index) ? limits_.tcp_backlog.value() : limits_.other_backlog;
 }
@@ -95,7 +95,7 @@ bool TapQueueReader::ReadReadyQueues() {
     for (uint64_t bits = queues.to_ulong(); bits != 0; bits &= bits - 1) {
       const size_t index = std::countr_zero(bits);
       if (input_.has_kept_read()) break;
-      if (GetLayoutIndex(index) != kUnpausedQueue && !input_.ReserveRead()) {
+      if (IsPausableQueue(GetLayoutIndex(index)) && !input_.ReserveRead()) {
         is_input_file_full_ = true;
         input_.ReleaseHeldFragments();
       } else if (!ReadQueue(index, has_paused_queue)) {

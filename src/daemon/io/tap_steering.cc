@@ -1,5 +1,6 @@
 #include "daemon/io/tap_steering.h"
 
+#include <linux/if_packet.h>
 #include <netinet/in.h>
 #include <netinet/ip.h>
 
@@ -20,6 +21,7 @@ constexpr int kGroupShift = 32 - std::countr_zero(kFirstTcpGroup);
 // TCP has its own slots, because its queues are seldom paused.
 constexpr size_t kFirstTcpSlot = kFlowSlotCount / 2;
 constexpr int kSlotShift = 32 - std::countr_zero(kFirstTcpSlot);
+constexpr int kSourceShift = 32 - std::countr_zero(kSourceSlotCount);
 // In a flow slot's choice, beside its class: it has had a first fragment since it got that class.
 constexpr uint32_t kFragmentFlag = 4;
 constexpr uint32_t kClassMask = kTrafficClassCount - 1;
@@ -31,6 +33,7 @@ constexpr size_t kQueueClassOffset = offsetof(FrameCounterValue, queue_classes);
 constexpr size_t kDatagramOffset = offsetof(FrameCounterValue, datagram_classes);
 constexpr size_t kGroupOffset = offsetof(FrameCounterValue, groups);
 constexpr size_t kFlowSlotOffset = offsetof(FrameCounterValue, flow_slots);
+constexpr size_t kSourceSlotOffset = offsetof(FrameCounterValue, source_slots);
 constexpr size_t kStateOffset = offsetof(SteeringChoice, state);
 constexpr size_t kLeftOffset = offsetof(SteeringChoice, left_state);
 
@@ -289,6 +292,32 @@ Program EnterQueue() {
                Combine(BPF_MOV, BPF_REG_0, kQueue)});
 }
 
+// Runs `body` if a queue that is not read fills the send buffer of the packet's socket. Routing
+// detaches a packet from its socket, as do a bridge's flooding and br_netfilter. A
+// guest's packet belongs to the socket of its own TAP device, which has no family and a buffer of
+// 2 GB.
+Program SkipUnlessSocket(const Program& body) {
+  return Join({LoadWord(BPF_REG_0, BPF_REG_6, offsetof(__sk_buff, sk)),
+               bpf::SkipIf64(BPF_REG_0, BPF_JEQ, 0,
+                             {LoadHalfWord(BPF_REG_0, BPF_REG_0, offsetof(bpf_sock, family)),
+                              SkipIf(BPF_REG_0, BPF_JEQ, AF_UNSPEC, {body})})});
+}
+
+// No send buffer bounds the packets without a socket in kQueue. The excess takes kDiscardQueue, and
+// leaves its flow slot and group if it `has_entered` them.
+Program DiscardExcess(const QueuePool& pool, bool has_entered) {
+  const Program subtract = UpdateAtomically32(BPF_ADD, BPF_REG_1, kStateOffset, BPF_REG_2);
+  const Program leave_choices =
+      Join({LoadVariable(BPF_REG_2, kStateIncrement), Compute(BPF_MUL, BPF_REG_2, -1),
+            AddressFlowSlot(BPF_REG_1, /*uses_ports=*/true), subtract,
+            AddressGroup(BPF_REG_1, pool), subtract});
+  return Join(
+      {AddressQueue(BPF_REG_1, kQueue), CountPendingFrames(BPF_REG_1, BPF_REG_1, 0),
+       SkipUnlessSocket(Compute(BPF_MOV, BPF_REG_1, 0)),
+       SkipIf(BPF_REG_1, BPF_JLT, kMaxSocketlessBacklog,
+              {has_entered ? leave_choices : Program(), Compute(BPF_MOV, kQueue, kDiscardQueue)})});
+}
+
 // Without `classes`, all packets have the default class, and their groups do not move.
 Program SelectPausableQueue(const HostAddresses& host, const ClassPlan* classes) {
   const Program select_class =
@@ -297,40 +326,74 @@ Program SelectPausableQueue(const HostAddresses& host, const ClassPlan* classes)
                                  SkipUnlessFragment({FollowFirstFragment()})});
   const auto finish = [&](const QueuePool& pool) {
     return Join({classes == nullptr ? SelectClassQueue(pool.first_class_queue) : EnterGroup(pool),
-                 EnterQueue(), bpf::Exit()});
+                 pool.is_tcp() ? Program() : DiscardExcess(pool, classes != nullptr), EnterQueue(),
+                 bpf::Exit()});
   };
   return Join(
-      {StoreVariables(), select_class, LoadVariable(BPF_REG_0, kProtocol),
+      {select_class, LoadVariable(BPF_REG_0, kProtocol),
        SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_TCP, {finish(kTcpPool)}),
        SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_ICMPV6, {Compute(BPF_MOV, BPF_REG_0, IPPROTO_ICMP)}),
        SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_ICMP,
               {SkipIf(kClass, BPF_JNE, kDefaultClass, {finish(kIcmpPool)})}),
-       classes == nullptr ? SelectFirstChoice(kQueue) : EnterGroup(kHashedPool)});
+       classes == nullptr ? SelectFirstChoice(kQueue) : EnterGroup(kHashedPool),
+       DiscardExcess(kHashedPool, classes != nullptr)});
 }
 
-// Runs `body` if a queue that is not read slows down the packet's sender: TCP by its window, and
-// others by the send buffer of their socket. Forwarding detaches a packet from its socket, while a
-// bridge or tunnel keeps it. A guest's packet belongs to the socket of its own TAP device, which
-// has no family and a buffer of 2 GB.
-Program SkipUnlessPausable(const Program& body) {
-  return Join({LoadVariable(BPF_REG_0, kProtocol), SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_TCP, {body}),
-               LoadWord(BPF_REG_0, BPF_REG_6, offsetof(__sk_buff, sk)),
-               bpf::SkipIf64(BPF_REG_0, BPF_JEQ, 0,
-                             {LoadHalfWord(BPF_REG_0, BPF_REG_0, offsetof(bpf_sock, family)),
-                              SkipIf(BPF_REG_0, BPF_JEQ, AF_UNSPEC, {body})})});
+// Sets `target` to the choice of the packet's source slot.
+Program EnterSourceSlot(uint8_t target) {
+  constexpr uint8_t kSlot = BPF_REG_1;
+  const Program make_pausable =
+      SkipUnlessEmpty(kSlot, {Compute(BPF_MOV, BPF_REG_2, 1), ChangeChoice(kSlot, BPF_REG_2)});
+  return Join({LoadVariable(kSlot, kSource), Compute32(BPF_MUL, kSlot, kHashFactor),
+               Compute32(BPF_RSH, kSlot, kSourceShift), Compute(BPF_LSH, kSlot, kWordShift),
+               Combine(BPF_ADD, kSlot, kCounter), Compute(BPF_ADD, kSlot, kSourceSlotOffset),
+               SkipIfLaterFragment({SkipUnlessSocket(make_pausable)}), EnterChoice(target, kSlot),
+               Compute(BPF_AND, target, SteeringChoice::kChoiceMask)});
+}
+
+// Runs `body` if the packet's source is an address of the host.
+Program SkipUnlessOwnSource(const HostAddresses& host, const Program& body) {
+  const auto skip_unless_equal = [](int variable, uint32_t value, const Program& program) {
+    return Join({LoadVariable(BPF_REG_0, variable), SkipIf(BPF_REG_0, BPF_JNE, value, {program})});
+  };
+  return Join(
+      {skip_unless_equal(kSource, host.ipv4, body),
+       host.has_ipv6()
+           ? skip_unless_equal(bpf::kSourceWords, host.port_prefix >> 32,
+                               skip_unless_equal(bpf::kSourceWords + 1,
+                                                 static_cast<uint32_t>(host.port_prefix), body))
+           : Program()});
+}
+
+// Sets `target` to whether an IP packet takes a pausable queue: TCP, which its window pauses, and
+// the host's own packets. Those have entered by no device, or only crossed a bridge, whereas a
+// routed packet was addressed to the device that received it.
+Program CheckPausable(uint8_t target, const HostAddresses& host, bool has_source_slots) {
+  const Program set_pausable = Compute(BPF_MOV, target, 1);
+  return Join(
+      {Compute(BPF_MOV, target, 0), LoadVariable(BPF_REG_0, kProtocol),
+       SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_TCP, {set_pausable}),
+       LoadPacketField(BPF_REG_0, offsetof(__sk_buff, ingress_ifindex)),
+       SkipIf(BPF_REG_0, BPF_JNE, 0, {set_pausable}),
+       LoadPacketField(BPF_REG_0, offsetof(__sk_buff, pkt_type)),
+       SkipIf(BPF_REG_0, BPF_JEQ, PACKET_HOST, {SkipUnlessOwnSource(host, set_pausable)}),
+       has_source_slots ? SkipIf(target, BPF_JNE, 0, {EnterSourceSlot(target)}) : Program()});
 }
 
 // No jump crosses the classifier, which can be longer than the offset of a jump.
 FileDescriptor LoadProgram(const FileDescriptor& counter, const HostAddresses& host,
                            const ClassPlan* classes) {
+  constexpr uint8_t kIsPausable = kQueue;
   return bpf::LoadProgram(
       BPF_PROG_TYPE_SOCKET_FILTER,
       {bpf::LoadMapAddress(kCounter, counter),
        CountFrames(kCounter, offsetof(FrameCounterValue, begun_count)),
-       Compute(BPF_MOV, kQueue, kUnpausedQueue),
-       bpf::SkipUnlessIpPacket(host.has_ipv6(),
-                               {SkipUnlessPausable(Compute(BPF_MOV, kQueue, kTcpQueue))}),
-       SkipIf(kQueue, BPF_JNE, kUnpausedQueue, {EnterQueue(), bpf::Exit()}),
+       Compute(BPF_MOV, kIsPausable, 0),
+       bpf::SkipUnlessIpPacket(
+           host.has_ipv6(),
+           {StoreVariables(), CheckPausable(kIsPausable, host, classes != nullptr)}),
+       SkipIf(kIsPausable, BPF_JNE, 0,
+              {Compute(BPF_MOV, kQueue, kUnpausedQueue), EnterQueue(), bpf::Exit()}),
        SelectPausableQueue(host, classes), EnterQueue()});
 }
 
@@ -364,16 +427,24 @@ FileDescriptor LoadCountingFilter(const FileDescriptor& counter) {
       {bpf::LoadMapAddress(kCounter, counter), CountFrames(kCounter, kEnteredOffset),
        bpf::SkipUnlessIpPacket(
            /*has_ipv6=*/true,
-           {Compute(BPF_MOV, kIsPausable, 0), SkipUnlessPausable(Compute(BPF_MOV, kIsPausable, 1)),
-            StoreVariables(), AddressFlowSlot(BPF_REG_1, /*uses_ports=*/true),
-            StoreWord(BPF_REG_1, 0, kIsPausable)}),
+           {Compute(BPF_MOV, kIsPausable, 0), LoadVariable(BPF_REG_0, kProtocol),
+            SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_TCP, {Compute(BPF_MOV, kIsPausable, 1)}),
+            SkipUnlessSocket(Compute(BPF_MOV, kIsPausable, 1)), StoreVariables(),
+            AddressFlowSlot(BPF_REG_1, /*uses_ports=*/true), StoreWord(BPF_REG_1, 0, kIsPausable)}),
        LoadPacketField(BPF_REG_0, offsetof(__sk_buff, len))});
 }
 
 uint64_t HashSteeringProgram(const HostAddresses& host, const ClassPlan& classes) {
-  const Program program = Join({bpf::SkipUnlessIpPacket(host.has_ipv6(), {}),
-                                bpf::Classify(classes, host.has_ipv6(), kClass)});
+  const Program program =
+      Join({bpf::SkipUnlessIpPacket(host.has_ipv6(), {SkipUnlessOwnSource(host, {})}),
+            bpf::Classify(classes, host.has_ipv6(), kClass)});
   return HashStoredBytes(program.data(), std::span(program).size_bytes());
+}
+
+std::optional<size_t> GetSourceSlotIndex(Bytes frame) {
+  const std::optional<PacketFields> fields = PacketFields::Read(frame);
+  if (!fields) return std::nullopt;
+  return fields->source * kHashFactor >> kSourceShift;
 }
 
 std::optional<size_t> GetFlowSlotIndex(Bytes frame) {

@@ -1,6 +1,6 @@
 // Selects the queue of a TAP device for each packet, as tap_queue_layout.h describes.
 //
-// Two choices would reorder a flow if they changed at any time. So the program counts the frames
+// Three choices would reorder a flow if they changed at any time. So the program counts the frames
 // that each choice has covered, the ToR counts those that have left, and a choice changes only
 // while both counts are equal. If the ToR's count lags, after a kill or a loss, the choice stays.
 //
@@ -10,6 +10,10 @@
 // 2. The queue of a group, the packets of one class with one hash of their destination and
 //    protocol. A slow destination pauses its queue, so it should have that queue to itself. A group
 //    takes the shortest queue whenever none of its frames is left in the device or the ToR.
+// 3. Whether a source slot, the packets of others than the host with one hash of their source,
+//    uses the pausable queues. It does from its first packet with a socket on, as a container on
+//    a bridge sends them. TCP and the host's own packets always do. A single packet's socket must
+//    not decide, because a flow's packets lose theirs while a bridge floods.
 #pragma once
 
 #include "daemon/io/bpf_packet_fields.h"
@@ -40,12 +44,13 @@ SteeringProgram LoadSteeringProgram(const FileDescriptor& counter, const HostAdd
 SteeringProgram LoadFirstSteeringProgram(const FileDescriptor& counter, const HostAddresses& host,
                                          const ClassPlan& classes);
 // For TUNSETFILTEREBPF, on a user's device. It counts and passes each frame. The state of its flow
-// slot then says whether the steering program would have given it a pausable queue.
+// slot then says whether the frame is TCP or has a socket.
 FileDescriptor LoadCountingFilter(const FileDescriptor& counter);
 // Differs for arguments that give different programs.
 uint64_t HashSteeringProgram(const HostAddresses& host, const ClassPlan& classes);
 
 // These repeat the program's arithmetic. They return nothing if PacketFields::Read does.
+std::optional<size_t> GetSourceSlotIndex(Bytes frame);
 std::optional<size_t> GetFlowSlotIndex(Bytes frame);
 // Within the groups of one class.
 std::optional<size_t> GetGroupIndex(Bytes frame);

@@ -117,12 +117,12 @@ TEST_F(TapQueueReaderTest, DatagramsOfAllQueuesStayWithinTheReassemblyDistance) 
   constexpr int kFragmentCount = 41;
   constexpr int kFramesPerQueue = 20 * kFragmentCount;
   std::mt19937 random(1);
-  std::array<int, kTapQueueCount> sent_counts{};
+  std::array<int, kDiscardQueue> sent_counts{};
   std::map<std::pair<uint8_t, uint16_t>, int> last_positions;
   int position = 0;
   int max_distance = 0;
-  for (int step = 0; step < 100'000 && position < kFramesPerQueue * int{kTapQueueCount}; ++step) {
-    const size_t queue = std::min(random() % kTapQueueCount, random() % kTapQueueCount);
+  for (int step = 0; step < 100'000 && position < kFramesPerQueue * int{kDiscardQueue}; ++step) {
+    const size_t queue = std::min(random() % kDiscardQueue, random() % kDiscardQueue);
     int& number = sent_counts[queue];
     for (size_t count = random() % 30; count > 0 && number < kFramesPerQueue; --count) {
       if (Send(queue, MakeFragment(queue, number / kFragmentCount, number % kFragmentCount,
@@ -135,7 +135,7 @@ TEST_F(TapQueueReaderTest, DatagramsOfAllQueuesStayWithinTheReassemblyDistance) 
       max_distance = std::max(max_distance, position - std::exchange(last_position, position));
     }
   }
-  EXPECT_EQ(position, kFramesPerQueue * kTapQueueCount);
+  EXPECT_EQ(position, kFramesPerQueue * kDiscardQueue);
   EXPECT_LE(max_distance, 64);
 }
 

@@ -30,6 +30,8 @@ Frame BuildUdpFrame(Ipv4Address destination, TestSegment segment) {
   return frame;
 }
 
+enum class Origin : uint8_t { kLocal, kBridged, kRouted };
+
 class TapSteeringTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -46,13 +48,18 @@ class TapSteeringTest : public testing::Test {
     program_ = LoadSteeringProgram(counter_, {kHostAddress, port_prefix}, classes).descriptor;
   }
 
-  size_t SelectQueue(Frame frame, bool has_socket = true) {
+  size_t SelectQueue(Frame frame, bool has_socket = true, Origin origin = Origin::kLocal) {
     // The kernel removes one Ethernet header, whose type gives the packet's socket its family.
     frame.insert(frame.begin(), kEthernetHeaderSize, 0);
     if (has_socket) StoreInteger<uint16_t>(&frame[kEthernetHeaderSize - 2], kIpv4EtherType);
+    // Any destination but the loopback device's makes it PACKET_OTHERHOST.
+    frame[0] = origin == Origin::kBridged ? 2 : 0;
+    const __sk_buff context{.ingress_ifindex = origin == Origin::kLocal ? 0U : 1U};
     bpf_test_run_opts options{.sz = sizeof options,
                               .data_in = frame.data(),
-                              .data_size_in = static_cast<uint32_t>(frame.size())};
+                              .data_size_in = static_cast<uint32_t>(frame.size()),
+                              .ctx_in = &context,
+                              .ctx_size_in = sizeof context};
     EXPECT_EQ(bpf_prog_test_run_opts(program_.get(), &options), 0);
     return options.retval;
   }
@@ -198,15 +205,64 @@ TEST_F(TapSteeringTest, IcmpForAnotherDestinationTakesAnotherQueue) {
   EXPECT_EQ(SelectQueue(other_frame), kIcmpQueue);
 }
 
-TEST_F(TapSteeringTest, OnlyPacketsWithASocketArePaused) {
+TEST_F(TapSteeringTest, FlowKeepsItsQueueWhenItsPacketsLoseTheirSocket) {
+  for (const Origin origin : {Origin::kLocal, Origin::kBridged}) {
+    Frame frame = BuildUdpFrame(1, {});
+    StoreInteger<uint32_t>(&frame[kEthernetHeaderSize + 12], kHostAddress + 1);
+    const size_t queue_index = SelectQueue(frame, /*has_socket=*/true, origin);
+    EXPECT_GE(queue_index, kFirstHashedQueue);
+    EXPECT_EQ(SelectQueue(frame, /*has_socket=*/false, origin), queue_index);
+  }
+}
+
+TEST_F(TapSteeringTest, BridgedPacketsWithoutASocketArePausedOnlyFromTheHostsAddresses) {
+  LoadProgram({}, Ipv6Frame().source.high);
+  Frame frame = BuildUdpFrame(1, {});
+  StoreInteger<uint32_t>(&frame[kEthernetHeaderSize + 12], kHostAddress);
+  for (const Frame& own_frame : {frame, Ipv6Frame().Build()}) {
+    EXPECT_GE(SelectQueue(own_frame, /*has_socket=*/false, Origin::kBridged), kFirstHashedQueue);
+  }
+  StoreInteger<uint32_t>(&frame[kEthernetHeaderSize + 12], kHostAddress + 1);
+  const Ipv6Frame fields{.source = IpAddress::FromHalves(Ipv6Frame().source.high + 1, 2)};
+  for (const Frame& other_frame : {frame, fields.Build()}) {
+    EXPECT_EQ(SelectQueue(other_frame, /*has_socket=*/false, Origin::kBridged), kUnpausedQueue);
+  }
+}
+
+TEST_F(TapSteeringTest, SourceBecomesPausableOnceItsUnpausedFramesAreRead) {
+  const Frame frame = BuildUdpFrame(1, {});
+  EXPECT_EQ(SelectQueue(frame, /*has_socket=*/false, Origin::kRouted), kUnpausedQueue);
+  EXPECT_EQ(SelectQueue(frame, /*has_socket=*/true, Origin::kRouted), kUnpausedQueue);
+  log_.AddRead(kUnpausedQueue, frame, 2);
+  EXPECT_GE(SelectQueue(frame, /*has_socket=*/true, Origin::kRouted), kFirstHashedQueue);
+}
+
+TEST_F(TapSteeringTest, FullQueueDiscardsOnlyPacketsWithoutASocket) {
+  const Frame frame = BuildUdpFrame(1, {});
+  const size_t queue_index = SelectQueue(frame);
+  for (int count = 1; count < kMaxSocketlessBacklog; ++count) {
+    ASSERT_EQ(SelectQueue(frame, /*has_socket=*/false), queue_index);
+  }
+  EXPECT_EQ(SelectQueue(frame, /*has_socket=*/false), kDiscardQueue);
+  EXPECT_EQ(SelectQueue(frame), queue_index);
+  log_.AddRead(kDiscardQueue, frame, 1);
+  for (int count = 0; count <= kMaxSocketlessBacklog; ++count) TakeFrame(queue_index, frame);
+  EXPECT_FALSE(log_.HasPendingFrames());
+  // The flow slot is empty, so it follows a new class.
+  const size_t default_queue = SelectQueue(BuildUdpFrame(1, {.port = 2}));
+  EXPECT_NE(SelectQueue(BuildUdpFrame(1, {.type_of_service = kBulkService})), default_queue);
+}
+
+TEST_F(TapSteeringTest, ForwardedPacketsWithoutASocketAreNotPaused) {
   Frame frame = BuildUdpFrame(1, {});
   StoreInteger<uint32_t>(&frame[kEthernetHeaderSize + 12], kHostAddress);
   EXPECT_GE(SelectQueue(frame), kFirstHashedQueue);
-  EXPECT_EQ(SelectQueue(frame, /*has_socket=*/false), kUnpausedQueue);
+  EXPECT_EQ(SelectQueue(frame, /*has_socket=*/false, Origin::kRouted), kUnpausedQueue);
   EXPECT_EQ(SelectQueue(Ipv6Frame().Build()), kUnpausedQueue);
   LoadProgram({}, Ipv6Frame().source.high);
   EXPECT_GE(SelectQueue(Ipv6Frame().Build()), kFirstHashedQueue);
-  EXPECT_EQ(SelectQueue(Ipv6Frame().Build(), /*has_socket=*/false), kUnpausedQueue);
+  EXPECT_EQ(SelectQueue(Ipv6Frame().Build(), /*has_socket=*/false, Origin::kRouted),
+            kUnpausedQueue);
   for (int type = 128; type < 140; ++type) {
     const Ipv6Frame fields{.protocol = IPPROTO_ICMPV6, .payload = {static_cast<uint8_t>(type)}};
     EXPECT_EQ(SelectQueue(fields.Build()),
