@@ -9,6 +9,6 @@
   - A recovery queued the rest of a begun datagram at once, and held the others until they were complete. If the earlier process had released them all in the order of reading, two that ended together now came whole between two of its fragments. The rest is now held too: it leaves whole if it ends first, and otherwise all leave in the order of reading.
 - **Not built:** restarting the timeouts only at a recovery, which misses a pause; storing each fragment's position in the queue, which needs a new layout and a write for each release.
 - **Tests:** `TapFragmentQueueTest.OutageOfThePortDoesNotExpireADatagram`, `RecoveryKeepsDatagramsThatWereReleasedInTurnsInterleaved` and `TapQueueReaderTest.IncompleteDatagramIsHeldWhileAQueueOfWholePacketsIsPaused`.
-- **Real processes:** With outages of 0.55 to 0.75 s of that ToR, 2 of 30 runs failed before, and 0 of 56 after. With the original faults, 0 of 60 failed after.
+- **Real processes:** With outages of 0.55 to 0.75 s of that ToR, 2 of 30 runs failed before, and 0 of 60 after. With the original faults, 0 of 60 failed after.
 - **Cost:** A lone fragment waits for up to 5 s beside any paused queue. On an idle ToR with a probe period above 250 ms, it waits for two periods.
 - **Open:** A socket that writes single fragments, and that the running port blocks within a datagram for over 5 s, can still lose it: `TapFragmentKnownIssueTest`. Without that timeout, a flood would keep a lone fragment back for good.
