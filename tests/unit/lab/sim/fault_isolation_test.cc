@@ -100,12 +100,12 @@ double MeasureExtraSeconds(const FlowTable& flows, std::string_view fault_rows) 
   return measure_finish(fault_rows) - measure_finish("");
 }
 
-TEST(KnownIssueTest, TrainingBacklogDelaysNoDefaultFlowToAnotherRack) {
+TEST(FaultIsolationTest, TrainingBacklogDelaysNoDefaultFlowToAnotherRack) {
   FlowTable flows;
   for (const HostIndex host : {4, 5}) flows.AddFlow(MarkFlow(MakeFlow(0, host, 40e6, 1s), 34));
   flows.AddFlow(MakeFlow(1, 8, 90e6, 800ms));
   const double extra_s = MeasureExtraSeconds(flows, "0.05,pause,tor-1-0,\n0.5,resume,tor-1-0,");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(extra_s, ToSeconds(kMaxExtraDelay)), "extra_s");
+  EXPECT_LE(extra_s, ToSeconds(kMaxExtraDelay));
 }
 
 // Each host sends and receives frames at `load` of its link rate. Returns the longest time for
