@@ -86,6 +86,33 @@ def test_client_that_keeps_connecting_and_never_reads_stops_no_other_flow(
     assert [bystander.receive_udp() for _ in PAYLOADS] == PAYLOADS
 
 
+def test_client_that_reads_a_little_in_each_connection_is_not_given_up(
+        make_fabric: Callable[[], Fabric]) -> None:
+    fabric = start_graph(make_fabric(), switches={"tor-0": 2, "tor-1": 1}, links=["tor-0:tor-1"],
+                         settings={"hold_timeout": f"{HOLD_TIMEOUT_S}s", "hold_buffer": "1000"})
+    sender, bystander = fabric.connect_host(0), fabric.connect_host(1)
+    host = fabric.query("status")["hosts"][2]
+    frame = sender.build_udp_frame(host["ip"], bytes(1400))
+
+    def send_frames() -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                sender.send_udp(bystander.ip, b"")
+                for _ in range(300):
+                    sender.send_frame(frame)
+
+    threading.Thread(target=send_frames, daemon=True).start()
+    for _ in range(16):
+        with contextlib.closing(StreamClient(host)) as client:
+            # The close follows the reads at once, and leaves frames unread.
+            time.sleep(0.05)
+            for _ in range(4):
+                client.socket.recv(len(frame))
+        time.sleep(HOLD_TIMEOUT_S / 8)
+    totals = fabric.get_totals()
+    assert totals["dropped"]["host_disconnected"] == totals["unconfirmed"]["host_disconnected"] == 0
+
+
 @REQUIRES_ROOT
 @pytest.mark.parametrize("is_tor_paused", [False, True])
 def test_namespace_with_packets_for_a_stalled_destination_is_deleted(

@@ -293,7 +293,8 @@ void StreamHostPort::AddToPoll(PollSet& poll_set, ClassSet readable_classes) {
       connection.events = 0;
       // A closed connection reports POLLHUP continuously, so it is polled only to be read.
       if (!is_input && !is_output) continue;
-      const int events = (is_input ? POLLIN : 0) | (is_output && is_output_blocked_ ? POLLOUT : 0);
+      const int events = (is_input ? POLLIN : 0) |
+                         (is_output && is_output_blocked_ && !awaits_read_ ? POLLOUT : 0);
       poll_set.Add(connection.socket, static_cast<PollEvents>(events), connection.events);
     }
   }
@@ -310,7 +311,7 @@ void StreamHostPort::AddToWorkingSet(WorkingSet& working_set) const {
 }
 
 void StreamHostPort::PreparePoll(TimePoint now) {
-  if (!is_connected_ || now < next_unread_check_time_) return;
+  if (!is_connected_ || (now < next_unread_check_time_ && !awaits_read_)) return;
   next_unread_check_time_ = now + kUnreadCheckInterval;
   unread_sample_ = connections_.back().unread_packets.SampleSocket(connections_.back().socket);
 }
@@ -327,13 +328,14 @@ void StreamHostPort::BeginBatch(TimePoint now) {
     if ((events & POLLOUT) != 0) is_output_blocked_ = false;
     if ((events & (POLLHUP | POLLERR)) != 0) is_connected_ = false;
     // A close with unread data sets ECONNRESET.
-    has_read_ = (events & (POLLHUP | POLLERR)) == POLLHUP;
+    has_read_ |= (events & (POLLHUP | POLLERR)) == POLLHUP;
+    if ((events & POLLERR) != 0) RecordHiddenReads(connections_.back().unread_packets);
   }
   if (const auto sample = std::exchange(unread_sample_, std::nullopt); sample && is_connected_) {
     UnreadPacketLog& log = connections_.back().unread_packets;
     const uint64_t old_count = log.packet_count();
     log.RemoveReadWrites(*sample);
-    has_read_ |= log.packet_count() < old_count;
+    RecordReads(log, old_count);
     StoreUnreadCount();
   }
   if (listener_status_.may_have_connection) AcceptConnections(now);
@@ -378,7 +380,20 @@ void StreamHostPort::CloseFinishedConnections(Input& input) {
   }
 }
 
+void StreamHostPort::RecordReads(const UnreadPacketLog& log, uint64_t old_count) {
+  if (log.packet_count() == old_count) return;
+  has_read_ = true;
+  awaits_read_ = false;
+}
+
+// Only a packet that was alone in the socket is known to be unread. A run is several.
+void StreamHostPort::RecordHiddenReads(const UnreadPacketLog& log) {
+  if (log.packet_count() == 0) return;
+  has_read_ |= !std::exchange(awaits_read_, true) || log.packet_count() > 1;
+}
+
 void StreamHostPort::CountUnreadPackets(Connection& connection) {
+  RecordHiddenReads(connection.unread_packets);
   storage_.counters.unread.Add(
       std::exchange(connection.unread_packets, UnreadPacketLog()).packet_count());
   StoreUnreadCount();
@@ -386,7 +401,9 @@ void StreamHostPort::CountUnreadPackets(Connection& connection) {
 
 // After a shutdown the client could still read, but nothing would show whether it did.
 void StreamHostPort::FinishOutput(Connection& connection) {
+  const uint64_t old_count = connection.unread_packets.packet_count();
   connection.unread_packets.RemoveReadWrites(connection.socket);
+  RecordReads(connection.unread_packets, old_count);
   CountUnreadPackets(connection);
 }
 
@@ -551,8 +568,11 @@ size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
   thread_local StreamWrite write;
   size_t frame_count = 0;
   size_t written_size = 0;
-  while (is_connected_ && frame_count < frames.size()) {
-    const std::span<const iovec> rest = frames.subspan(frame_count);
+  size_t max_count = frames.size();
+  if (awaits_read_ && is_connected_)
+    max_count = std::min<size_t>(max_count, connections_.back().unread_packets.empty() ? 1 : 0);
+  while (is_connected_ && frame_count < max_count) {
+    const std::span<const iovec> rest = frames.first(max_count).subspan(frame_count);
     const size_t count = write.Build(is_peer_visible_ ? rest : rest.first(1), max_write_size_);
     const size_t packet_count = GetPrefixedPacketCount(rest[0].iov_base);
     const bool is_written = is_peer_visible_ || packet_count == 1

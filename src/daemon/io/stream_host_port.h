@@ -23,6 +23,9 @@ namespace suvi {
 // The same holds for the input of each class's own connections; see class_connection.h.
 // ClassScheduler chooses among them. Each pauses while the class of its last frame is not readable.
 //
+// A close with unread frames hides how many the client has read. So the following clients get one
+// frame at a time, until one of them is seen to read a packet.
+//
 // The listener and the connections outlive the process. The holders get each connection even if
 // the process is killed as it accepts, every write ends at a frame's end, and all else is in the
 // PortStorage. So a handover and a start after a crash are the same here.
@@ -131,6 +134,10 @@ class StreamHostPort final : public HostPortIo {
   Bytes TakeFrames(Input& input);
   void ReadInput(Input& input);
   void CloseFinishedConnections(Input& input);
+  // Call it after RemoveReadWrites, with the packet_count of `log` before that.
+  void RecordReads(const UnreadPacketLog& log, uint64_t old_count);
+  // For a connection whose output has ended.
+  void RecordHiddenReads(const UnreadPacketLog& log);
   // For a connection that takes no more output. Only the newest can have uncounted packets.
   void CountUnreadPackets(Connection& connection);
   // The same, if the socket's ECONNRESET has not been taken.
@@ -187,8 +194,10 @@ class StreamHostPort final : public HostPortIo {
   size_t send_buffer_size_ = 0;
   // The running WriteFrames has taken the socket's ECONNRESET.
   bool is_reset_ = false;
-  // Since the last PollReadProgress, a client has read a packet, or closed with nothing unread.
+  // Since the last PollReadProgress, a client has read a packet, or may have before it closed.
   bool has_read_ = false;
+  // From a close with unread packets until a packet is read, the socket gets one frame at a time.
+  bool awaits_read_ = false;
   // Of the latest PollReadProgress.
   TimePoint poll_time_;
   TimePoint next_progress_time_;

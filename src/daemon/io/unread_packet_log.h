@@ -20,6 +20,8 @@ class UnreadPacketLog {
   explicit UnreadPacketLog(uint64_t inherited_count);
 
   [[nodiscard]] uint64_t packet_count() const { return packet_count_; }
+  // Also counts frames without an IP packet.
+  [[nodiscard]] bool empty() const { return writes_.empty(); }
   // `frames`, each behind its length, were completed by a write of `written_size` bytes.
   void RecordWrite(std::span<const iovec> frames, size_t written_size);
   // Forgets the writes that the peer of `socket` has certainly read.
