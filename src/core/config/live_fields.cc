@@ -22,6 +22,8 @@ void CopyLiveFields(const SwitchConfig& next, SwitchConfig& running) {
     running.key = next.key;
     running.second_key = next.second_key;
   }
+  // Its automatic value follows the links' rates and delays.
+  running.settings.max_probe_period = next.settings.max_probe_period;
   running.classes = next.classes;
   running.rack_machines = next.rack_machines;
   running.moves = next.moves;

@@ -22,6 +22,8 @@ class NeighborScales {
   // A batch interval that is scaled by more than this would make a neighbor miss its echoes.
   [[nodiscard]] int lowest_scale() const { return lowest_scale_; }
 
+  // A neighbor's higher scale counts until its next probe.
+  void set_max_scale(int max_scale) { max_scale_ = max_scale; }
   void RecordScale(PortIndex port, uint64_t scale);
   void EndPeriod();
 

@@ -19,11 +19,15 @@ constexpr Duration kNoDelay{-1};
 }  // namespace
 
 ProbePacer::ProbePacer(const SwitchConfig& config)
-    : configured_period_(config.probe_period()),
-      max_scale_(std::max(static_cast<int>(config.settings.max_probe_period.value_or(Duration()) /
-                                           configured_period_),
-                          1)),
-      longest_delays_(config.ports.size(), kNoDelay) {}
+    : configured_period_(config.probe_period()), longest_delays_(config.ports.size(), kNoDelay) {
+  UpdateMaxScale(config);
+}
+
+void ProbePacer::UpdateMaxScale(const SwitchConfig& config) {
+  const Duration max_period = config.settings.max_probe_period.value_or(Duration());
+  max_scale_ = std::max(static_cast<int>(max_period / configured_period_), 1);
+  scale_ = std::min(scale_, max_scale_);
+}
 
 std::optional<Duration> ProbePacer::TakeMedianDelay() {
   std::ranges::sort(longest_delays_);

@@ -22,6 +22,8 @@ class ProbePacer {
   [[nodiscard]] int scale() const { return scale_; }
   [[nodiscard]] int max_scale() const { return max_scale_; }
 
+  // Takes the max_probe_period of `config`.
+  void UpdateMaxScale(const SwitchConfig& config);
   void RecordDelay(PortIndex port, Duration delay) {
     longest_delays_[port] = std::max(longest_delays_[port], delay);
   }
@@ -33,7 +35,7 @@ class ProbePacer {
   void FallBack();
 
   Duration configured_period_;
-  int max_scale_;
+  int max_scale_ = 1;
   // In the current window; negative for a link without a probe.
   std::vector<Duration> longest_delays_;
   int period_count_ = 0;

@@ -37,6 +37,19 @@ TEST(ProbePacerTest, LastingDelayLengthensThePeriodUntilRoundTripsAreShort) {
   EXPECT_EQ(pacer.scale(), 1);
 }
 
+TEST(ProbePacerTest, FallbackFollowsAChangedMaximum) {
+  ProbePacer pacer = CreatePacer(1);
+  RunPeriods(pacer, 48, {11});
+  SwitchConfig config = MakeTestConfig();
+  config.settings.max_probe_period = 4 * kPeriod;
+  pacer.UpdateMaxScale(config);
+  EXPECT_EQ(pacer.scale(), 4);
+  config.settings.max_probe_period = 16 * kPeriod;
+  pacer.UpdateMaxScale(config);
+  RunPeriods(pacer, 48, {11});
+  EXPECT_EQ(pacer.scale(), 16);
+}
+
 TEST(ProbePacerTest, SecondReturnNeedsManyShortRoundTripsInARow) {
   ProbePacer pacer = CreatePacer(1);
   RunPeriods(pacer, 48, {11});
