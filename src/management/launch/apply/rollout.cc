@@ -420,7 +420,8 @@ void Rollout::DrainUnfinishedLinks(const Fabric& previous) {
 const SwitchConfig* Rollout::FindNextConfig(const SwitchConfig& running) const {
   const auto next = std::ranges::find_if(files_, [&](const ConfigFile& file) {
     return file.config.label == running.label && file.config.name == running.name &&
-           file.config.endpoint.port == running.endpoint.port;
+           (file.config.endpoint.port == running.endpoint.port ||
+            fabric().FindLocalSwitch(running.label));
   });
   return next != files_.end() ? &next->config : nullptr;
 }
@@ -616,11 +617,13 @@ bool Rollout::PrepareHandover(Handover& handover) {
   }
   handover.previous_config = ReadConfig(fabric(), config.name);
   const std::vector<PortConfig>& previous_links = handover.previous_config.ports;
+  // A switch that a killed command has added can get another UDP port from the next file.
+  const bool has_new_endpoint = handover.previous_config.endpoint != config.endpoint;
   for (const PortConfig& link : config.ports) {
     const auto previous_link =
         std::ranges::find(previous_links, link.neighbor_label, &PortConfig::neighbor_label);
     if (previous_link != previous_links.end() &&
-        previous_link->neighbor_endpoint != link.neighbor_endpoint)
+        (has_new_endpoint || previous_link->neighbor_endpoint != link.neighbor_endpoint))
       handover.replacement.ForgetNeighbor(link.neighbor);
   }
   replaced_names_.insert(config.name);
