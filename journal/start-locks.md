@@ -38,4 +38,4 @@ A command killed a new process after 2.5 s without a batch, and a ToR killed a h
 as the switch's own hang detector does. `/proc/PID/schedstat` would give the wait directly, but needs a kernel option; I did not try it.
 
 ## What remains
-A debugger or the freezer that holds a command between its own kill of a switch and the spawn, or in the rename of a dead switch's configuration, keeps that one switch dead. Nothing kills the command any more.
+A debugger or the freezer that holds a command between its own kill of a switch and the spawn, or in the rename of a dead switch's configuration, keeps that one switch dead. Nothing kills the command any more. `test_supervisor_starts_the_switch_of_a_traced_restart` is an expected failure. The launcher could do the kill and the spawn in one request, so that no command holds the lock; that was not built.

@@ -1,14 +1,19 @@
 """A command or the launcher stops in the middle of a maintenance step."""
 
+import contextlib
 import os
 import select
 import signal
+import socket
 import subprocess
+import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from graph_fabric import RESTART_SETTINGS, get_launcher_pid, start_installed_graph, write_graph
+from graph_fabric import (RESTART_SETTINGS, get_launcher_pid, start_graph, start_installed_graph,
+                          write_graph)
 from harness import SUVI, Fabric, wait_until
 from installation import install_switch_script
 from namespace_hosts import REQUIRES_ROOT
@@ -57,6 +62,70 @@ def test_supervisor_works_while_a_traced_command_holds_the_directory_lock(
             assert "ShdPnd:\t0000000000000000" in Path(f"/proc/{child}/status").read_text()
         finally:
             os.killpg(process.pid, signal.SIGKILL)
+
+
+@contextlib.contextmanager
+def hold_restart(fabric: Fabric) -> Iterator[None]:
+    """strace holds `fault restart tor-0`, as at a breakpoint, after its kill of the ToR."""
+    with subprocess.Popen(["strace", "-o", os.devnull, "-e", "trace=pidfd_send_signal", "-e",
+                           "inject=pidfd_send_signal:delay_exit=600s:when=1", SUVI, "fault",
+                           "restart", "tor-0"], env=fabric.environment, process_group=0) as process:
+        try:
+            wait_until(lambda: fabric.get_switch("tor-0")["state"] == "dead")
+            yield
+        finally:
+            os.killpg(process.pid, signal.SIGKILL)
+
+
+def test_traced_restart_delays_no_other_switch(supervised_fabric: Fabric) -> None:  # noqa: F811
+    fabric = supervised_fabric
+    with hold_restart(fabric):
+        os.kill(fabric.get_switch("tor-1")["pid"], signal.SIGKILL)
+        wait_until(lambda: "respawn" in fabric.run("events", "tor-1").stdout)
+    wait_until(lambda: fabric.get_switch("tor-0")["state"] == "running")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="the command holds the switch's start lock")
+def test_supervisor_starts_the_switch_of_a_traced_restart(
+        supervised_fabric: Fabric) -> None:  # noqa: F811
+    with hold_restart(supervised_fabric):
+        time.sleep(3)
+        if supervised_fabric.get_switch("tor-0")["state"] == "dead":
+            pytest.fail("tor-0 is still dead")
+
+
+@REQUIRES_ROOT
+def test_netns_add_waits_for_the_start_of_its_tor(supervised_fabric: Fabric) -> None:  # noqa: F811
+    fabric = supervised_fabric
+    with hold_restart(fabric):
+        process = fabric.spawn("netns", "add", 0)
+        time.sleep(1)
+    assert process.wait() == 0
+    wait_until(lambda: fabric.query("status")["hosts"][0]["is_connected"])
+
+
+@REQUIRES_ROOT
+def test_netns_add_succeeds_if_its_request_is_repeated(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric())
+    trace_path = fabric.directory / "trace"
+    # The command stops before its first request, when the device exists.
+    with subprocess.Popen(["strace", "--env=ASAN_OPTIONS=detect_leaks=0", "-DD", "-o", trace_path,
+                           "-e", "trace=connect",
+                           "-e", "inject=connect:error=ECONNREFUSED:signal=SIGSTOP:when=1", SUVI,
+                           "netns", "add", "0"], env=fabric.environment) as process:
+        try:
+            wait_until(lambda: trace_path.exists() and "stopped by" in trace_path.read_text())
+            # As if the ToR had died between this request and its response.
+            with socket.socket(socket.AF_UNIX) as connection:
+                connection.connect(f"{fabric.query('status')['directory']}/c0.sock")
+                connection.sendall(b'{"command": "reload_tap", "host_port": 0}\n')
+                assert connection.recv(100) == b"{}\n"
+            fabric.run("fault", "restart", "tor-0")
+        finally:
+            process.send_signal(signal.SIGCONT)
+        assert process.wait() == 0
+    wait_until(lambda: fabric.query("status")["hosts"][0]["is_connected"])
 
 
 def test_previous_program_returns_after_the_launcher_died(make_fabric: MakeFabric) -> None:

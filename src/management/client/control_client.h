@@ -11,6 +11,12 @@ class ControlConnectionError : public OperationError {
   using OperationError::OperationError;
 };
 
+// The switch had no process when the request was due.
+class DeadSwitchError : public OperationError {
+ public:
+  using OperationError::OperationError;
+};
+
 // One request to a running switch. `run_directory` may be longer than a socket address allows.
 class ControlClient {
  public:

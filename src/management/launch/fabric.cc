@@ -348,6 +348,7 @@ nlohmann::json Fabric::SendRequest(SwitchId id, const nlohmann::json& request,
   nlohmann::json response;
   const bool has_response = WaitUntil(timeout, [&] {
     const auto [state, pid] = process.GetStatus();
+    if (state == SwitchState::kDead) throw DeadSwitchError(name + " is dead");
     if (state != SwitchState::kRunning) {
       throw OperationError(fmt::format("{} is {}", name, GetName(state)));
     }

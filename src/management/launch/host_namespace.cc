@@ -31,6 +31,7 @@
 #include "management/launch/namespace_names.h"
 #include "management/launch/port_drain.h"
 #include "management/launch/send_barrier.h"
+#include "management/launch/supervision_record.h"
 
 namespace suvi {
 namespace {
@@ -87,7 +88,15 @@ std::string ChooseNamespaceName(const Fabric& fabric, HostIndex host) {
   return fmt::format("suvi{}-h{}", fabric.topology().switches[0].endpoint.port, host);
 }
 
-// Waits for a ToR that is starting, or that a supervisor starts again meanwhile.
+// Whether the ToR of `rack` is dead, and neither a command nor a supervisor is about to start it.
+bool IsTorLeftDead(const Fabric& fabric, RackId rack) {
+  const SwitchProcess tor = fabric.GetProcess(rack);
+  StartLock lock(fabric.directory(), fabric.topology().switches[rack].name);
+  return !tor.IsAlive() && lock.TryAcquire() && !tor.IsAlive() &&
+         (tor.IsKeptDead() || !SupervisionRecord::Exists(fabric.directory()));
+}
+
+// Waits for a ToR that is starting, or that a command or a supervisor starts again meanwhile.
 nlohmann::json SendPortRequest(const Fabric& fabric, HostLocation location, const char* command) {
   constexpr Duration kStartTimeout = std::chrono::seconds(30);
   const auto send_request = [&] {
@@ -99,6 +108,9 @@ nlohmann::json SendPortRequest(const Fabric& fabric, HostLocation location, cons
       response = send_request();
       return true;
     } catch (const ControlConnectionError&) {
+      return false;
+    } catch (const DeadSwitchError&) {
+      if (IsTorLeftDead(fabric, location.rack)) throw;
       return false;
     }
   });
@@ -124,6 +136,13 @@ bool UsesRecordedDevice(const Fabric& fabric, HostIndex host, const TapRecord& r
   if (fabric.IsHostConnected(host) && IsDeviceOpen(record)) return true;
   // The request waits for a ToR that is opening its ports.
   return HasOpenDevice(fabric, GetHostLocation(fabric.topology(), host)) && IsDeviceOpen(record);
+}
+
+// A request is repeated if its response is lost, and the ToR cannot open the device a second time.
+void OpenRecordedDevice(const Fabric& fabric, HostIndex host, const TapRecord& record) try {
+  ReloadHostPort(fabric, GetHostLocation(fabric.topology(), host));
+} catch (const OperationError&) {
+  if (!IsDeviceOpen(record) || !UsesRecordedDevice(fabric, host, record)) throw;
 }
 
 std::filesystem::path FindNamespaceFile(const std::string& reference) {
@@ -315,7 +334,7 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
   const SwitchState tor_state = get_tor_state();
   if (is_new_device || (tor_state == SwitchState::kPaused && exists(socket_path)) ||
       (tor_state == SwitchState::kRunning && !UsesRecordedDevice(fabric, host, record))) {
-    ReloadHostPort(fabric, location);
+    OpenRecordedDevice(fabric, host, record);
     if (!HasOpenDevice(fabric, location)) {
       throw OperationError(fmt::format("{} cannot open {} in {}; do both have the same /run/netns?",
                                        topology.switches[location.rack].name, record.device_name,

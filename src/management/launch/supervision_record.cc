@@ -59,6 +59,10 @@ void SupervisionRecord::Remove(const fs::path& directory) {
   fs::remove(directory / kRecordFileName);
 }
 
+bool SupervisionRecord::Exists(const fs::path& directory) {
+  return fs::exists(directory / kRecordFileName);
+}
+
 std::optional<Fabric> SupervisionRecord::ResumeFabric(const fs::path& run_directory) {
   const std::optional<fs::path> directory = FindFabricDirectory(run_directory);
   if (!directory) return std::nullopt;

@@ -17,6 +17,8 @@ class SupervisionRecord {
   void Create(const std::filesystem::path& directory);
   // The first step of a stop, so that an interrupted one is not resumed.
   static void Remove(const std::filesystem::path& directory);
+  // Whether a supervisor runs the fabric in `directory`, or will resume it.
+  static bool Exists(const std::filesystem::path& directory);
 
   // If the supervisor of the fabric in `run_directory` has died, takes its lock, and returns the
   // fabric with its processes and stored state as they are. If the key or machine differs, or
