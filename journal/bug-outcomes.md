@@ -7,7 +7,7 @@ Every bug that was known in 0.5.0, or that independent testers, all models, have
 - **Impossible** gives the argument. It is *checked* if a model other than its author has read and accepted it.
 - **Open** and **partly fixed** say what was tried, and name the expected failure if there is one.
 
-Of 212 rows, 103 are fixed, 23 partly fixed, 68 open, 9 impossible and 9 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
+Of 212 rows, 106 are fixed, 23 partly fixed, 64 open, 9 impossible and 10 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
 
 | Label | Bug | Outcome | Evidence |
 |---|---|---|---|
@@ -133,10 +133,10 @@ Of 212 rows, 103 are fixed, 23 partly fixed, 68 open, 9 impossible and 9 no bug.
 | J50 | Two sides of a partition give their files one generation | Open | Without `--force`, only one can now move a switch. `test_two_sides_of_a_partition_give_their_files_different_generations` |
 | J49 | `status` names a missing key only after H | Open | Its packets now wait (not rerun). The message is unchanged |
 | CHECK-OPS-2 | Replacing the first of two machines needs `--force` | Not a bug | The survivor cannot tell that from a partition. The manual now says so |
-| CHECK-OPS-3 | A ToR's restart during `netns add` fails it | Open | New in 0.6.0: the request is not idempotent. Not attempted |
-| CHECK-OPS-4 | A machine that missed its neighbors' moves needs `--force` to catch up | Open | New in 0.6.0. Not attempted |
-| CHECK-OPS-5 | A drained link makes a move depend on the machines' order | Open | New in 0.6.0. Not attempted |
-| CHECK-OPS-6 | After a killed `apply`, a third file fails once | Open | New in 0.6.0. Not attempted |
+| CHECK-OPS-3 | A ToR's restart during `netns add` fails it | Fixed | `test_netns_add_succeeds_if_its_request_is_repeated` |
+| CHECK-OPS-4 | A machine that missed its neighbors' moves needs `--force` to catch up | Fixed | `test_minority_follows_the_moves_of_all_its_neighbors` |
+| CHECK-OPS-5 | A drained link makes a move depend on the machines' order | Not a bug | The refusal keeps the drain. The manual and the upgrade steps give the order |
+| CHECK-OPS-6 | After a killed `apply`, a third file fails once | Fixed | `test_switch_of_a_killed_apply_gets_another_udp_port` |
 | MACHINES-8 | A machine without a ToR cannot move one first | Fixed | `test_machine_without_a_tor_moves_one_first` |
 | MACHINES-9 | Machines disagree whether a file moves a switch | Fixed | `test_edit_of_the_applied_file_moves_a_switch_that_an_earlier_file_could_not` |
 | MACHINES-11 | Rebooted neighbors do not tell a fenced machine | Fixed | `test_neighbors_that_started_after_a_move_tell_the_old_instance` |

@@ -27,11 +27,11 @@ The pause needs no timer and no cleanup: after a killed command or a dry run, th
 
 ## Limits
 
-A sender that crashes between its answer and the fence, before its machine has the file, can send again. A host that connects to the old ToR in the last few periods before the fence is cut off.
+A sender that crashes between its answer and the fence, before its machine has the file, can send again; `test_packets_follow_their_tor_after_a_crash_of_their_sender` is an expected failure. A fix must store the pause in the custody file, or make every new process ask each rack before its first packet. Neither was built. The test's first versions sent right after the restart, and mostly lost nothing. I took that for a pause that had survived, and found none. The loss is certain (20 of 20) once the new process has its paths; before that, it seems to ask first, and to learn that the host is absent. A host that connects to the old ToR in the last few periods before the fence is cut off.
 
 ## Sequences of combined changes
 
 `tests/system/random_changes.py` applies three files in each sequence, on one to four machines, beside absent hosts, dead ToRs, partitions and signals. The first 684 sequences lost, repeated and reordered no packet, and two ended in an unexpected refusal:
 
 - Seed 1045: [a recall from a dead ToR pinned its packets](bugs/prefix-moves-with-handovers.md). That was fixed.
-- Seed 1312: the machine with all aggregation switches was cut off, and the machine with most racks replaced it. The third machine then reached nobody, so it needed `--force`. That is the rule for a minority, and the test now follows it.
+- Seed 1312: the machine with all aggregation switches was cut off, and the machine with most racks replaced it. The third machine then reached nobody, so it needed `--force`. The test first accepted that as the rule for a minority. A second reader found it [a bug](bugs/stale-machine-cannot-catch-up.md), and the test is strict again.

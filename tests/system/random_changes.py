@@ -312,7 +312,6 @@ class Sequence:
         target, kinds = draw_change(self.model, self.generator)
         self.log.append(f"change: {kinds} {target}")
         self.counts.update(set(kinds))
-        old_model = self.model
         old_indexes, indexes = self.model.list_machines(), target.list_machines()
         self.generation = self.testbed.machines[old_indexes[0]].query("status")["generation"]
         self.disconnect_hosts(target)
@@ -332,19 +331,10 @@ class Sequence:
                 self.testbed.machines[index].stop()
         indexes = self.model.list_machines()
         for index in self.generator.sample(indexes, len(indexes)):
-            status, output = self.apply_file(index, self.model)
-            if "too few of the racks" in output and self.has_moved_all_aggs(old_model):
-                self.counts["forced_moves"] += 1
-                status, _ = self.apply_file(index, self.model, "--force")
-            assert status == 0
+            assert self.apply_file(index, self.model)[0] == 0
         for index in set(old_indexes) - set(indexes):
             self.testbed.machines[index].stop()
         self.check_service()
-
-    def has_moved_all_aggs(self, old_model: Model) -> bool:
-        """The majority can do so during a partition. The others then need --force."""
-        return all(old_model.machines.get(name, machine) != machine
-                   for name, machine in self.model.machines.items() if name[0] == "a")
 
     def is_expected_refusal(self, output: str, target: Model) -> bool:
         """A ToR that leaves can also hold packets for the absent hosts of one that leaves."""

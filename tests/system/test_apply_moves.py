@@ -7,8 +7,9 @@ from typing import Any
 import pytest
 
 from graph_fabric import (LINKS, RESTART_SETTINGS, SWITCHES, THREE_RACKS, apply_graph,
-                          delay_reconfiguration, read_pid, spawn_apply, start_graph)
+                          delay_reconfiguration, read_pid, spawn_apply, start_graph, wait_for_line)
 from harness import LOOPBACK_ADDRESSES, Fabric, assert_delivery, wait_until
+from test_dead_switch_restart import lock_directory
 
 PAYLOADS = [b"packet %d" % index for index in range(20)]
 
@@ -106,6 +107,27 @@ def test_minority_moves_nothing(machines: Machines, name: str) -> None:
     wait_until(lambda: "too few of the racks" in apply_graph(
         machines[1], "--timeout=3s", expected_status=3, **graph).stderr)
     apply_graph(machines[1], "--force", **graph)
+
+
+def test_minority_follows_the_moves_of_all_its_neighbors(machines: Machines) -> None:
+    machines.start(place({"tor-2": 1}), 0, 1)
+    machines.wait_until_healthy(0, 1)
+    sender, receiver = machines[1].connect_host(2), machines[0].connect_host(0)
+    for name in ("agg-0", "agg-1"):
+        machines[1].run("fault", "cut", f"tor-2:{name}")
+    graph = place({"tor-2": 1, "agg-0": 2, "agg-1": 2})
+    machines.start(graph, 2)
+    # The new instances run, but no majority has put the moves in force.
+    wait_until(lambda: "too few of the racks" in apply_graph(
+        machines[1], "--dry-run", expected_status=3, **graph).stderr)
+    apply_graph(machines[0], "--force", **graph)
+    apply_graph(machines[2], **graph)
+    for name in ("agg-0", "agg-1"):
+        machines[1].run("fault", "heal", f"tor-2:{name}")
+    wait_until(lambda: apply_graph(machines[1], expected_status=None, **graph).returncode == 0)
+    machines.wait_until_healthy(0, 1, 2)
+    assert machines[1].query("health")["warnings"] == []
+    assert_delivery(sender, receiver)
 
 
 def test_repeated_apply_checks_the_moves_again(machines: Machines) -> None:
@@ -268,3 +290,30 @@ def test_packet_that_was_sent_to_an_unreachable_tor_follows_its_prefix(machines:
     apply_graph(fabric, **THREE_RACKS, hosts=[hosts[0] | {"host": 2}])
     owner.socket.settimeout(3)
     assert owner.receive_udp() == b"packet"
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError,
+                   reason="the sender's next process does not know of the move")
+def test_packets_follow_their_tor_after_a_crash_of_their_sender(machines: Machines) -> None:
+    placement = {"tor-1": 1, "tor-2": 1, "agg-1": 1}
+    machines.start(place(placement), 0, 1)
+    machines.wait_until_healthy(0, 1)
+    sender, address = machines[1].connect_host(1), machines[1].query("status")["hosts"][1]["ip"]
+    graph = place(placement | {"tor-2": 2})
+    with lock_directory(machines[0]):
+        process = spawn_apply(machines[0], **graph)
+        wait_for_line(process, "to reconfigure")
+        machines[1].run("fault", "restart", "tor-1")
+        # Before it has its paths, the ToR asks first, and learns that the host is absent.
+        wait_until(lambda: "fallback_ended"
+                   in machines[1].run("events", "tor-1").stdout.rpartition("started")[2])
+        sender.send_udp(address, b"packet")
+        wait_until(lambda: any(row["discarded"]["host_disconnected"]
+                               for row in machines[1].query("stats")["switches"]))
+    assert process.communicate()[0] and process.returncode == 0
+    machines.start(graph, 2)
+    for index in (1, 2):
+        apply_graph(machines[index], **graph)
+    receiver = machines[2].connect_host(2)
+    receiver.socket.settimeout(3)
+    assert receiver.receive_udp() == b"packet"

@@ -6,6 +6,7 @@
 
 #include "core/config/values.h"
 #include "daemon/io/network_namespace.h"
+#include "management/launch/apply/missed_moves.h"
 #include "management/launch/apply/moved_drains.h"
 #include "management/launch/apply/rack_usage.h"
 #include "management/launch/apply/switch_moves.h"
@@ -34,6 +35,13 @@ Topology ReadPreviousFile(const Fabric& finished, const Topology& file) {
   return previous_file;
 }
 
+TopologyChange PlanChange(Transaction& transaction, const Fabric& finished, const Topology& file) {
+  TopologyChange change = PlanTopologyChange(finished.topology(), ReadPreviousFile(finished, file),
+                                             file, GetCoreCount());
+  FetchMissedMoves(transaction, finished, change.target);
+  return change;
+}
+
 }  // namespace
 
 Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
@@ -41,8 +49,7 @@ Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
     : transaction_(transaction),
       fabric_(transaction.fabric()),
       finished_(GetFinishedFabric(transaction)),
-      change_(PlanTopologyChange(finished_.topology(), ReadPreviousFile(finished_, file), file,
-                                 GetCoreCount())),
+      change_(PlanChange(transaction, finished_, file)),
       keys_(ComputeFabricKeys(change_.target)),
       rollout_(transaction, finished_, change_.target, file, keys_, is_forced) {
   // The hosts that a killed command has added may be in use.
