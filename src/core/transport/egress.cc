@@ -153,8 +153,17 @@ void Egress::AdvanceTakeover(HostPortIndex port, RackId source_rack) {
   std::vector<Takeover>& takeovers = ports_[port].takeovers;
   const auto takeover = std::ranges::find(takeovers, source_rack, &Takeover::source_rack);
   if (takeover == takeovers.end() || --takeover->packet_count > 0) return;
+  const TrafficClass queue_class = takeover->queue_class;
   takeovers.erase(takeover);
-  RequeuePackets(port, kDefaultClass);
+  RequeuePackets(port, queue_class);
+}
+
+void Egress::PromoteTakeovers(HostPortIndex port) {
+  if ((ports_[port].waiting_classes & GetClassBit(kTrainingClass)) == 0) return;
+  for (Takeover& takeover : ports_[port].takeovers) {
+    if (std::exchange(takeover.queue_class, kTrainingClass) != kTrainingClass)
+      RequeuePackets(port, kDefaultClass);
+  }
 }
 
 // Returns false, and changes nothing, if the log has no space for the window of `owner`.
@@ -360,7 +369,7 @@ void Egress::Enqueue(ActiveChannel& active, Packet* packet) {
 void Egress::PushPacket(EgressChannelKey key, const Channel& channel, Packet* packet) {
   if (channel.is_backlog) key.traffic_class = GetBacklogClass(key.traffic_class);
   for (const Takeover& takeover : ports_[key.port].takeovers) {
-    if (takeover.source_rack == key.source_rack) key.traffic_class = kDefaultClass;
+    if (takeover.source_rack == key.source_rack) key.traffic_class = takeover.queue_class;
   }
   GetBuffer(key).queue.Push(packet);
   ports_[key.port].waiting_classes |= GetClassBit(key.traffic_class);
@@ -428,6 +437,7 @@ Packet* Egress::PopScheduledPacket(HostPortIndex port) {
 }
 
 Packet* Egress::PopPacket(HostPortIndex port) {
+  if (!ports_[port].takeovers.empty()) PromoteTakeovers(port);
   while (Packet* packet = PopScheduledPacket(port)) {
     if (!ports_[port].takeovers.empty() && IsOfReplacedOwner(port, *packet))
       AdvanceTakeover(port, packet->source_rack);

@@ -150,10 +150,11 @@ class Egress {
     SenderQueue queue;
   };
 
-  // While a replaced owner has queued packets, all of its rack's packets for the port use the queue
-  // of the default class. So each flow stays in order, whatever classes the owners give it.
+  // While a replaced owner has queued packets, all of its rack's packets for the port use one
+  // queue. So each flow stays in order, whatever classes the owners give it.
   struct Takeover {
     RackId source_rack;
+    TrafficClass queue_class = kDefaultClass;
     // Queued packets of replaced owners.
     size_t packet_count = 0;
   };
@@ -194,6 +195,8 @@ class Egress {
   [[nodiscard]] bool IsOfReplacedOwner(HostPortIndex port, const Packet& packet) {
     return packet.owner != GetChannel({packet.source_rack, port}).owner;
   }
+  // Training traffic would starve the queue of the default class.
+  void PromoteTakeovers(HostPortIndex port);
   // For a packet of a replaced owner that has left the queues.
   void AdvanceTakeover(HostPortIndex port, RackId source_rack);
   void RestoreWindow(EgressChannelKey key);

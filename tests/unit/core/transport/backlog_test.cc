@@ -273,29 +273,49 @@ TEST(BacklogTest, DelayedCopyOfARecalledPacketIsNotDeliveredBeforeAWipe) {
   EXPECT_EQ(tor.counters->confirmed.Get(), 1);
 }
 
-TEST(BacklogTest, WipeOfOneRackPutsNoControlPacketBehindAnotherRacksQueue) {
-  const auto make_config = [](RackId rack) {
+// Port 0 has one queued packet of each of two incarnations of rack 0, and five of rack 2.
+class TakeoverQueueTest : public testing::Test {
+ protected:
+  static SwitchConfig MakeConfig(RackId rack) {
     SwitchConfig config = MakeTestConfig(rack);
     config.addresses.first_hosts = {0, 2, 4, 6};
     return config;
-  };
-  EgressTor egress(1, make_config(1));
-  egress.is_host_blocked = true;
-  IngressTor healthy(2, egress, make_config(2));
-  for (int index = 0; index < 5; ++index) healthy.Receive(egress.Receive(healthy.SendPacket()));
-  for (const uint64_t seed : {3, 4}) {
-    IngressTor wiped(seed, egress, make_config(0));
-    wiped.Receive(egress.Receive(wiped.SendPacket()));
-    wiped.RunFor(wiped.limits.stall_timeout, egress);
   }
-  ASSERT_EQ(egress.counters->channel_takeovers.Get(), 1);
-  std::vector<uint8_t> bytes(kMinIpv4HeaderSize, 0x45);
-  SetIpSize(bytes.data(), bytes.size());
-  healthy.ingress.AcceptPacket(0, IpPacket::Parse(bytes).value(), /*flow_hash=*/2, {1, 0},
-                               kControlClass);
-  egress.Receive(healthy.Poll());
-  ASSERT_EQ(egress.egress.GetPacketCount(0), 8);
-  EXPECT_EQ(egress.egress.PopPacket(0)->traffic_class, kControlClass);
+
+  void SetUp() override {
+    egress_.is_host_blocked = true;
+    for (int index = 0; index < 5; ++index)
+      healthy_.Receive(egress_.Receive(healthy_.SendPacket()));
+    for (const uint64_t seed : {3, 4}) {
+      IngressTor wiped(seed, egress_, MakeConfig(0));
+      wiped.Receive(egress_.Receive(wiped.SendPacket()));
+      wiped.RunFor(wiped.limits.stall_timeout, egress_);
+    }
+    ASSERT_EQ(egress_.counters->channel_takeovers.Get(), 1);
+  }
+
+  void SendFromHealthyRack(TrafficClass traffic_class) {
+    std::vector<uint8_t> bytes(kMinIpv4HeaderSize, 0x45);
+    SetIpSize(bytes.data(), bytes.size());
+    healthy_.ingress.AcceptPacket(0, IpPacket::Parse(bytes).value(), /*flow_hash=*/2, {1, 0},
+                                  traffic_class);
+    egress_.Receive(healthy_.Poll());
+    ASSERT_EQ(egress_.egress.GetPacketCount(0), 8);
+  }
+
+  EgressTor egress_{1, MakeConfig(1)};
+  IngressTor healthy_{2, egress_, MakeConfig(2)};
+};
+
+TEST_F(TakeoverQueueTest, WipeOfOneRackPutsNoControlPacketBehindAnotherRacksQueue) {
+  SendFromHealthyRack(kControlClass);
+  EXPECT_EQ(egress_.egress.PopPacket(0)->traffic_class, kControlClass);
+}
+
+TEST_F(TakeoverQueueTest, OldOwnersPacketsLeaveTheDefaultQueueBesideTrainingTraffic) {
+  SendFromHealthyRack(kTrainingClass);
+  EXPECT_EQ(egress_.egress.PopPacket(0)->traffic_class, kTrainingClass);
+  EXPECT_EQ(egress_.egress.PopPacket(0)->source_rack, 0);
 }
 
 TEST(KnownIssueTest, HoldBufferTakesAGigabitLinkForHoldTimeout) {
