@@ -145,12 +145,19 @@ void FuzzStreamPort(ByteReader& input, PortFixture& fixture) {
   }
 }
 
-// Returns the frames of the previous process, with that of its interrupted read.
+// Gives the last read a slot, if it has none. A full store keeps it, or refuses it if `can_refuse`.
+void StoreRead(TapFrameStore& store, std::vector<TapFrameStore::Slot*>& slots,
+               bool can_refuse = false) {
+  const auto read = store.GetInterruptedRead();
+  if (!read) return;
+  if (auto* slot = store.Add(read->first, read->second, {}, {})) return slots.push_back(slot);
+  can_refuse ? store.Refuse(read->first) : store.KeepRead(read->first);
+}
+
+// Returns the frames of the previous process, with that of its interrupted read if it fits.
 std::vector<TapFrameStore::Slot*> RecoverSlots(TapFrameStore& store) {
   std::vector<TapFrameStore::Slot*> slots = store.Recover();
-  if (const auto read = store.GetInterruptedRead()) {
-    if (auto* slot = store.Add(read->first, read->second, {}, {})) slots.push_back(slot);
-  }
+  StoreRead(store, slots);
   return slots;
 }
 
@@ -167,6 +174,8 @@ void RunTapProcess(ByteReader& input, PortFixture& fixture, TapReadTotals& devic
       store.Remove(*slots.front(), /*is_taken=*/action == 0);
       slots.erase(slots.begin());
       if (action == 0 && kill_point != 0) fixture.TakeFrame(frame);
+    } else if (store.GetInterruptedRead()) {
+      StoreRead(store, slots, /*can_refuse=*/action == 3);
     } else {
       const std::string frame = fixture.MakeFrame();
       const auto [header, buffer] = store.BeginRead(kUnpausedQueue);
@@ -178,7 +187,7 @@ void RunTapProcess(ByteReader& input, PortFixture& fixture, TapReadTotals& devic
       const FrameSegmenter read({}, buffer.first(frame.size()));
       store.FinishRead(read, frame.size());
       if (kill_point == 1) return;
-      if (auto* slot = store.Add(read, kUnpausedQueue, {}, {})) slots.push_back(slot);
+      StoreRead(store, slots, /*can_refuse=*/action == 3);
     }
     if (kill_point == 2) fixture.RevertRefusals(refused);
   }
@@ -194,6 +203,7 @@ void FuzzTapPort(ByteReader& input, PortFixture& fixture) {
   TapFrameStore store(fixture.storage(), kMaxTapFrameSize, /*max_frame_count=*/20);
   for (const TapFrameStore::Slot* slot : RecoverSlots(store))
     fixture.TakeFrame(store.GetFrame(*slot));
+  if (const auto read = store.GetInterruptedRead()) fixture.TakeFrame(read->first.buffer());
 }
 
 }  // namespace
