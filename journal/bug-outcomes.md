@@ -7,23 +7,23 @@ Every bug that was known in 0.5.0, or that independent testers, all models, have
 - **Impossible** gives the argument. It is *checked* if a model other than its author has read and accepted it.
 - **Open** and **partly fixed** say what was tried, and name the expected failure if there is one.
 
-Of 212 rows, 106 are fixed, 23 partly fixed, 64 open, 9 impossible and 10 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
+Of 219 rows, 111 are fixed, 26 partly fixed, 63 open, 9 impossible and 10 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
 
 | Label | Bug | Outcome | Evidence |
 |---|---|---|---|
-| CHECK-EXPIRY-1 | A reconnecting client that reads is given up | Open | New in 0.6.0, by the fix of K36. Not attempted |
-| PORTS-1, PORTS-2, PORTS-4 | UDP behind a bridge that floods or filters is dropped or reordered | Open | New in 0.6.0: such a packet has no socket. Not attempted |
+| CHECK-FINAL-4 | A container behind NAT loses packets in a short outage of its ToR | Open | New in 0.6.0: the kernel's buffer for them fell from 65,536 to 4,096 frames. Not attempted |
+| PORTS-5, PORTS-7 | On a device that existed before, an announced MAC address comes late, and a socket loses packets beside many forwarded flows | Open | The first is worse than in 0.5.0. Not attempted |
+| FRAGMENTS-1 | A lone fragment makes a stream port spread later datagrams | Partly fixed | `DatagramsAreStillAwaitedAfterOneLoneFragment`. Open, and worse than in 0.5.0, beyond one in 5 s: `DatagramIsAwaitedAmidLoneFragments` ([entry](bugs/lone-fragment-ends-protection.md)) |
+| Lead | A TAP port spreads a datagram that its host wrote in one piece | Partly fixed | `DatagramOfAHostThatOtherQueuesBlockLeavesWhole`, `OutageOfThePortDoesNotExpireADatagram`. Open if the host is blocked for over 5 s: `DatagramOfAHostThatIsBlockedForOverFiveSecondsLeavesWhole` ([entry](bugs/outage-expires-datagram.md)) |
 | HOSTS-10 | A paused rail costs a server's fragmented datagram | Open | A second model refuted the proof that no design avoids it. `test_paused_rail_loses_no_fragmented_datagram` ([entry](bugs/paused-rail-spreads-datagram.md)) |
-| CORE2-4 | A wipe loses packets that the ToR had discarded for an absent host | Open | It needs a seal at each disconnection; not built. `WipeLosesNoPacketThatItsTorHadDiscardedForAnAbsentHost` |
 | HOSTS-4 | A moved `taps` device drops its first packets | Partly fixed | `test_device_that_is_moved_up_keeps_its_first_packets_and_regains_its_qdiscs`. Open beside a paused ToR ([entry](bugs/moved-device-drops-first-packets.md)) |
 | K13 | `netns delete` loses traffic in progress | Partly fixed | `test_backlog_that_outlasts_hold_timeout_arrives`. Open under reverse-path filtering or without a route; the rest of a run toward the host stays `unread` ([entry](bugs/frames-between-netns-steps.md)) |
-| Lead | A TAP port spreads a datagram that its host wrote in one piece | Partly fixed | `DatagramOfAHostThatOtherQueuesBlockLeavesWhole`. Open and not traced beside kills, in 1 of 12 runs against 2 of 41 in 0.5.0 ([entry](bugs/tap-port-spreads-datagram.md)) |
 | J4 | An altered custody file of a running ToR reaches a host | Open | Only an end-to-end checksum closes it; not built ([entry](bugs/altered-running-custody.md)) |
 | K20 | A drain stays when all other paths fail; both sides of a partition can use `--force` | Open | Not attempted. `test_drained_link_carries_packets_once_all_other_paths_have_failed` |
 | K8, J14 | A ToR's kill closes the connection that it is accepting | Partly fixed | `test_connection_survives_a_kill_directly_after_its_accept`. Open if its child is killed too, or both holders' queues are full ([entry](bugs/kill-closes-new-connection.md)) |
-| OPS-4, OPERATIONS-8, J45 | A command under a debugger keeps a ToR dead, or is killed in mid-change | Partly fixed | `test_supervisor_works_while_a_traced_command_holds_the_directory_lock`. Open while it is held inside its own start of that switch ([entry](bugs/commands-delay-respawn.md)) |
+| OPS-4, OPERATIONS-8, J45 | A command under a debugger keeps a ToR dead, or is killed in mid-change | Partly fixed | `test_supervisor_works_while_a_traced_command_holds_the_directory_lock`. Open while it is held inside its own start of that switch: `test_supervisor_starts_the_switch_of_a_traced_restart` ([entry](bugs/commands-delay-respawn.md)) |
 | K19 | A logout deletes a user's fabric | Partly fixed | `test_fabric_is_where_no_logout_deletes_it`, with logind mocked. Open if `/tmp` is copy-on-write ([entry](bugs/logout-deletes-fabric.md)) |
-| MACHINES-1 | A ToR's planned move loses the packets for its absent hosts | Partly fixed | `test_packets_for_absent_hosts_follow_their_tor`. Open if a sender crashes between its recall and the fence ([entry](bugs/planned-move-loses-waiting-packets.md)) |
+| MACHINES-1 | A ToR's planned move loses the packets for its absent hosts | Partly fixed | `test_packets_for_absent_hosts_follow_their_tor`. Open if a sender crashes between its recall and the fence: `test_packets_follow_their_tor_after_a_crash_of_their_sender` ([entry](bugs/planned-move-loses-waiting-packets.md)) |
 | K1 | `large` on starved machines lost packets between survivors | Fixed, not rerun | The likely causes, K6 and LIMITS-5, are fixed. The run needs 64 machines, and did not fail in a tester's four runs of 0.5.0 |
 | Lead | A supervised ToR on a stalled machine stayed dead, and 8,839 packets were lost | Fixed, not rerun | Seen once, and never reproduced. The supervisor no longer waits for any command ([entry](bugs/commands-delay-respawn.md)) |
 | K4 | A ToR that loses its state loses the packets that it held | Open | An exception in the manual. Replication was not built. It is impossible only for frames that no other machine has seen |
@@ -42,6 +42,9 @@ Of 212 rows, 106 are fixed, 23 partly fixed, 64 open, 9 impossible and 10 no bug
 | K5, LIMITS-2 | A ToR gives up its packets after a long downtime or a slow start; a paused one's are given up | Fixed | `TorDeliversWhatItHeldHoweverLongItWasAway`, `SilentRackGetsItsPacketsAfterTenTimesHoldTimeout`. A destination that is gone for H, or silent for 12 H, [still loses them](expiry-permits-a-drop.md) |
 | CHECK-EXPIRY-2 | One earlier packet to another host lets a full port drop for a live, stalled host | Fixed | `FlowThatEndedAtTheStallCostsAStalledHostNoPacket` ([entry](bugs/full-port-hides-other-flow.md)) |
 | CHECK-EXPIRY-3 | A neighbor's restart makes a paused ToR's earlier silence count as its death | Fixed | `RestartOfItsNeighborsDoesNotProlongABriefDeathOfASilentTor` |
+| CHECK-EXPIRY-1, CHECK-FINAL-1 | A reconnecting client that reads is given up | Fixed | `test_client_that_reads_a_little_in_each_connection_is_not_given_up` |
+| PORTS-1, PORTS-2, PORTS-4 | UDP behind a bridge that floods or filters is dropped or reordered | Fixed, apart from packets without a socket | `FlowKeepsItsQueueWhenItsPacketsLoseTheirSocket`, `FullQueueDiscardsOnlyPacketsWithoutASocket`. Behind br_netfilter, nothing blocks, and a queue takes 65,536 as in 0.5.0 ([entry](bugs/bridge-detaches-packets-from-sockets.md)) |
+| CORE2-4 | A wipe loses packets that the ToR had discarded for an absent host | Fixed | `WipeLosesNoPacketThatItsTorHadDiscardedForAnAbsentHost` |
 | K6, K15 | A starved host, or a link that loses over 99%, is given up | Fixed | Up to 12 H: `test_stall_of_the_hosts_loses_nothing`, `SilentRackGetsItsPacketsAfterTenTimesHoldTimeout` ([entry](bugs/starvation-gives-packets-up.md)) |
 | J7, J8, J13, J16 | The RTNL lock, a long recovery, short connections or a slow ARP retry outlast H | Fixed, not rerun | They now count as silence, not as absence ([entry](bugs/starvation-gives-packets-up.md)) |
 | K11 | Without privileges, short carrier losses merge into one outage | Partly fixed | That is now silence, so packets wait (not rerun). The session still ends, which is impossible to avoid only behind a router (checked) ([entry](bugs/carrier-losses-merge.md)) |
@@ -134,9 +137,10 @@ Of 212 rows, 106 are fixed, 23 partly fixed, 64 open, 9 impossible and 10 no bug
 | J49 | `status` names a missing key only after H | Open | Its packets now wait (not rerun). The message is unchanged |
 | CHECK-OPS-2 | Replacing the first of two machines needs `--force` | Not a bug | The survivor cannot tell that from a partition. The manual now says so |
 | CHECK-OPS-3 | A ToR's restart during `netns add` fails it | Fixed | `test_netns_add_succeeds_if_its_request_is_repeated` |
-| CHECK-OPS-4 | A machine that missed its neighbors' moves needs `--force` to catch up | Fixed | `test_minority_follows_the_moves_of_all_its_neighbors` |
+| CHECK-OPS-4 | A machine that missed its neighbors' moves needs `--force` to catch up | Fixed | `test_minority_follows_the_moves_of_all_its_neighbors`. Not if it has also missed a key rotation |
 | CHECK-OPS-5 | A drained link makes a move depend on the machines' order | Not a bug | The refusal keeps the drain. The manual and the upgrade steps give the order |
-| CHECK-OPS-6 | After a killed `apply`, a third file fails once | Fixed | `test_switch_of_a_killed_apply_gets_another_udp_port` |
+| CHECK-OPS-6 | After a killed `apply`, a third file fails once | Partly fixed | `test_switch_of_a_killed_apply_gets_another_udp_port`. Open, by reading, if it gives that port to another switch |
+| CHECK-OPS | A changed link delay restarts every switch | Fixed | `test_max_probe_period_follows_a_delay_in_place` |
 | MACHINES-8 | A machine without a ToR cannot move one first | Fixed | `test_machine_without_a_tor_moves_one_first` |
 | MACHINES-9 | Machines disagree whether a file moves a switch | Fixed | `test_edit_of_the_applied_file_moves_a_switch_that_an_earlier_file_could_not` |
 | MACHINES-11 | Rebooted neighbors do not tell a fenced machine | Fixed | `test_neighbors_that_started_after_a_move_tell_the_old_instance` |
@@ -156,17 +160,18 @@ Of 212 rows, 106 are fixed, 23 partly fixed, 64 open, 9 impossible and 10 no bug
 | SCALE-1 | `restart` takes 20 to 90 s on `large` | Fixed, not rerun | `CheckOfAllRacksCostsAFewSearches`. A second cause was removed without a measurement ([entry](bugs/path-check-searches-for-each-rack.md)) |
 | Lead | `apply` cannot replace a machine while another runs no batch | Open | That machine is outside the operating range. Not attempted |
 | K61 | Each machine's `run` reads all flows | Open | Not attempted |
-| LIMITS-3 | Under a CPU quota, heartbeats stop delivery | Partly fixed | `HeartbeatBudgetTest`. Delivery still pauses for 10 to 16 s, and the fix [takes links down beside busy loops](control-budget.md#a-shortage-that-other-programs-cause); one repair failed |
+| LIMITS-3 | Under a CPU quota, heartbeats stop delivery | Partly fixed | `HeartbeatBudgetTest`. Delivery still pauses for 10 to 16 s, and a starved switch loses its links: `SwitchWithSuspendedHeartbeatsKeepsItsLinksUp`; [the options](control-budget.md) |
 | LIMITS-5 | Hundreds of ToRs on a core starve their aggregation switches | Fixed | `SwitchWithHundredsOfLinksOutweighsDozensOfItsTors`, `test_packets_wait_for_stopped_transit_switches` |
 | MACHINES-6, MACHINES-7 | Heartbeats or probes keep a slow underlay full | Fixed | `HeartbeatsToADeadMachineLeaveTheUnderlayToTheSurvivors`, `ProbesLetAFullQueueDrainOnceTheUnderlayHasRoom` |
 | K42 | Probes alone exceed the underlay | Open | [Six variants were tried](control-budget.md#the-underlay); the one that delivers breaks failover. `SaturatedUnderlayCarriesDataBesideTheProbes` |
 | J41, J34, K52 | A saturated, policed or deeply queued underlay takes links down, or causes resends and gaps | Open | Not attempted. The first has `UnderlayThatCarriesAnEighthOfTheLoadKeepsItsLinksUp` |
 | Campaign | A slow switch's heartbeats fill a shallow queue | Open | One reordering of the sends changed nothing ([entry](bugs/heartbeats-fill-shallow-queue.md)) |
-| PORTS-3 | A client that reconnects often stops its ToR | Open | New in 0.6.0, by the fix of K8. Not attempted |
+| PORTS-3 | A client that reconnects often stops its ToR | Fixed | `BatchWaitsForOneAcceptingProcessAtMost` |
+| PORTS-6 | On a device that existed before, one slow destination stops all flows and classes | Open | New in 0.6.0: the device has one queue, which is now paused instead of dropped from |
 | CHECK-EXPIRY-5, CHECK-EXPIRY-8 | A new flow waits 12 H behind a full port | Partly fixed | For a silent rack: `NewFlowDoesNotWaitForASilentRack`. Open for a connected host that does not read: [a rule must delay this flow or drop a lone one's packets](space-behind-a-paused-port.md#problem) (not checked). `NewFlowDoesNotWaitForAStalledHost` |
 | CHECK-EXPIRY-6, CHECK-EXPIRY-7, CHECK-EXPIRY-9 | A running flow waits 12 H beside two silent hosts or after a restart, and so does `netns delete` | Fixed | `SparseFlowGoesOnBesideSeveralStalledHosts`, `OtherFlowGoesOnAfterARestartWithAFullPort`, `test_namespace_with_packets_for_a_stalled_destination_is_deleted` |
 | CHECK-EXPIRY | A source ToR that restarts every 4 H never gives a paused rack up | Open | Not attempted |
-| K36 | A reconnecting client is never given up | Fixed | `HostThatKeepsClosingWithUnreadFramesStopsNoOtherFlow` |
+| K36 | A reconnecting client is never given up | Partly fixed | `HostThatKeepsClosingWithUnreadFramesStopsNoOtherFlow`. Open, by reading, if each connection's first packet is a run ([entry](bugs/close-hides-reads.md)) |
 | K37 | A backlog at the memory limit stops all hosts | Fixed | `test_backlog_at_the_memory_limit_stops_no_other_host` |
 | K38 | A slow destination stops its stream connection | Impossible | [The ToR must store without a bound, drop, or stop reading](physical-limits.md#limits) (checked) |
 | K40, CORE-7 | A full hold buffer stops flows to healthy racks | Open | Not attempted. `SmallPacketsOfAWholeRackForADeadRackPauseNoPort`, `HoldBufferTakesAGigabitLinkForHoldTimeout` |
@@ -174,9 +179,11 @@ Of 212 rows, 106 are fixed, 23 partly fixed, 64 open, 9 impossible and 10 no bug
 | CORE2-6 | `ingress_buffer` shrinks the hold buffer | Partly fixed | `ExplicitIngressBufferDoesNotShrinkItForSmallPackets`. `hold_buffer` still shrinks the ingress buffer |
 | J25 | A short H fills the hold buffer during an ARP retry | Fixed | `TakesTheLineRateDuringTheArpRetryOfAnUnreachableMachine` |
 | K54 | Packets are given up later than H | Not a bug | The manual now promises only that they wait at least that long |
-| K43, CORE-8, K90 | A returning rack's backlog delays other racks, or stays in a lower class | Open | Not attempted. `BacklogThatOutlastsItsLowerClassDelaysNoUnaffectedFlow`, `TrainingBacklogDelaysNoDefaultFlowToAnotherRack` |
+| K43, K90 | A returning rack's backlog delays other racks at 95% load, or stays in a lower class | Open | Not attempted. `BacklogThatOutlastsItsLowerClassDelaysNoUnaffectedFlow` |
+| CORE-8 | A backlog delays healthy flows of the class in which it drains | Fixed | At the ingress ToR: `TrainingBacklogDelaysNoDefaultFlowToAnotherRack` |
+| CHECK-FINAL-3 | A backlog beside bulk traffic grows instead of draining | Open | New in 0.6.0, by the fix of CORE-8. Not attempted |
 | K44 | An outage's backlog drains at 3% | Open | Not attempted. `IncastBacklogReturnsToItsSizeBesideAnUncongestedFlow` |
-| CORE2-5 | A wipe puts control packets behind a bulk queue | Open | Not attempted. `WipeOfOneRackPutsNoControlPacketBehindAnotherRacksQueue` |
+| CORE2-5, CHECK-FINAL-2 | After a wipe, control packets wait behind a bulk queue, or beside training traffic | Fixed | `TakeoverQueueTest` |
 | CORE2-8 | Bulk copies in a remote queue stop control packets | Fixed | `UnreportedCopiesOfOneClassDelayNoOtherClass` |
 | CORE2-9 | One old drop delays control packets after each restart | Partly fixed | `SettledGiveUpDelaysNoOtherClassAfterARestart`. Open if the ToR restarted before the next report |
 | CORE-9, K57 | A flow that changes its class stalls itself and its ToR | Fixed | `NoBatchExaminesTheWholeBacklogOfAFlowThatChangesItsClass`, `FlowThatOftenChangesItsClassWaitsForOneChangeAtATime` |
