@@ -12,7 +12,7 @@ from graph_fabric import write_graph
 from harness import Fabric, wait_until
 from namespace_hosts import REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace, run_ip
 from namespace_sockets import open_socket, open_udp_socket, receive_numbers, send_numbers
-from tap_faults import assert_no_loss_is_counted
+from tap_faults import assert_no_loss_is_counted, read_qdiscs
 
 pytestmark = REQUIRES_ROOT
 
@@ -96,3 +96,21 @@ def test_down_removes_the_bridge_entry_of_a_device_that_existed_before(make_fabr
         with start_bridged_fabric(make_fabric(), namespace, has_existing_device=True) as host:
             wait_until(lambda: host["gateway_mac"] in run_bridge(namespace, "fdb show brport tap0"))
         assert host["gateway_mac"] not in run_bridge(namespace, "fdb show brport tap0")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing blocks a detached socket")
+def test_socket_whose_packets_a_bridge_copies_loses_none_of_over_65536(make_fabric) -> None:
+    fabric = make_fabric()
+    with create_namespace() as namespace, start_bridged_fabric(fabric, namespace) as host:
+        configure_host(namespace, "br0", host)
+        address, = add_namespaces(fabric, 1)
+        with open_socket(namespace) as sender:
+            fabric.run("fault", "pause", "tor-0")
+            # As in a second bridge, which has no static entry.
+            entry = f"{host['gateway_mac']} dev tap0 master"
+            run_bridge(namespace, f"fdb replace {entry} static")
+            run_bridge(namespace, f"fdb delete {entry}")
+            send_numbers(sender, address, range(66_000), size=4)
+            discard_queue = read_qdiscs(namespace, "tap0")["5500:21"]
+            fabric.run("fault", "resume", "tor-0")
+        assert discard_queue["packets"] == 0

@@ -90,8 +90,8 @@ def test_multi_queue_device_is_refused_with_that_cause(make_fabric):
         assert "multi-queue" in fabric.start(expected_status=3).stderr
 
 
-# With a TTL of 65, forwarded packets have the same TTL as those of the host's own sockets. Packets
-# with the host's own source address may be a tunnel's, and can be paused.
+# With a TTL of 65, forwarded packets have the same TTL as those of the host's own sockets. With the
+# host's own source address, they are like those behind NAT.
 @pytest.mark.parametrize("ttl, source", [(64, "192.0.2.2"), (65, "192.0.2.2"), (65, "198.18.0.2")])
 def test_every_datagram_of_a_forwarded_flood_is_counted(make_fabric, ttl, source):
     fabric = make_fabric()

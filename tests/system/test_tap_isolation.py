@@ -2,18 +2,23 @@
 
 import contextlib
 import functools
+import os
+import re
 import socket
 import subprocess
 
 import pytest
 
 from graph_fabric import LINKS, SWITCHES, THREE_RACKS, start_graph, write_graph
-from harness import SUVI
+from harness import SUVI, Fabric, wait_until
 from namespace_hosts import REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace, run_ip
 from namespace_sockets import open_socket, open_udp_socket, receive_numbers, send_numbers
 from tap_faults import add_routed_container, assert_no_loss_is_counted, read_qdiscs
 
 pytestmark = REQUIRES_ROOT
+REQUIRES_TCX = pytest.mark.skipif(
+    tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 6),
+    reason="a user's device gets no egress program")
 
 USER_NAMESPACE_SCRIPT = """
 set -e
@@ -69,6 +74,14 @@ def test_forwarded_flood_in_a_tunnel_loses_only_its_own_packets(make_fabric) -> 
         fabric.run("fault", "resume", "tor-0")
         assert receive_numbers(receiver, 100) == list(range(100))
 
+    # Each is accepted or refused, whether the ToR has discarded it or the kernel has dropped it.
+    def count_packets() -> int:
+        tor = fabric.query("stats")["switches"][0]
+        return tor["accepted"] + tor["refused"]["tap_overflow"] + tor["refused"]["tap_kernel_drop"]
+
+    wait_until(lambda: count_packets() >= 80_100)
+    assert fabric.get_totals()["refused"]["tap_overflow"] > 0
+
 
 def test_tcp_backlog_for_a_slow_destination_stops_no_other_tcp(make_fabric) -> None:
     fabric = start_graph(make_fabric(), switches=SWITCHES | {"tor-0": 2},
@@ -89,26 +102,95 @@ def test_tcp_backlog_for_a_slow_destination_stops_no_other_tcp(make_fabric) -> N
     assert_no_loss_is_counted(fabric)
 
 
+def start_with_existing_device(stack: contextlib.ExitStack,
+                               fabric: Fabric) -> tuple[str, str, str]:
+    """Returns the namespace of host 0's tap0, host 1's address, and that of the slow host 2."""
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}], defaults={"link_rate": "200Mbit"},
+                hosts=[{"host": 0, "prefixes": ["10.0.0.0/24"]}], switches=THREE_RACKS["switches"],
+                links=[*LINKS, {"link": "tor-2:agg-0", "rate": "1Mbit"}])
+    namespace = stack.enter_context(create_namespace())
+    run_ip(namespace, "link set dev lo up", "tuntap add tap0 mode tap",
+           "link set dev tap0 addrgenmode none", "link set dev tap0 up")
+    prefix = ("nsenter", f"--net=/run/netns/{namespace}")
+    fabric.run = functools.partial(fabric.run, prefix=prefix)
+    stack.callback(delattr, fabric, "run")
+    stack.callback(fabric.stop)
+    fabric.run("up", fabric.topology)
+    host = fabric.query("status")["hosts"][0]
+    run_ip(namespace, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
+           f"route add default via {host['gateway_ip']}")
+    address, slow_address = add_namespaces(fabric, 1, 2)
+    return namespace, address, slow_address
+
+
+@REQUIRES_TCX
+def test_broadcast_of_a_device_that_existed_before_waits_behind_no_backlog(make_fabric) -> None:
+    fabric = make_fabric()
+    with contextlib.ExitStack() as stack:
+        namespace, _, slow_address = start_with_existing_device(stack, fabric)
+        stack.enter_context(open_udp_socket(get_namespace(fabric, 2)))
+        # The slow link needs over a minute for those that the port does not take.
+        send_numbers(stack.enter_context(open_socket(namespace)), slow_address, range(14_000))
+        assert read_qdiscs(namespace, "tap0")["root"]["qlen"] > 6000
+        announcer = stack.enter_context(
+            open_socket(namespace, socket.SOCK_RAW, family=socket.AF_PACKET))
+        announcer.sendto(b"\xff" * 6 + bytes(54), ("tap0", 0))
+        # The ToR refuses it for its type.
+        wait_until(lambda: any(fabric.get_totals()["refused"].values()))
+        assert fabric.get_totals()["refused"]["tap_overflow"] == 0
+
+
+@REQUIRES_TCX
+def test_backlog_of_a_device_that_existed_before_restores_no_former_address(make_fabric) -> None:
+    fabric = make_fabric()
+    with contextlib.ExitStack() as stack:
+        namespace, _, slow_address = start_with_existing_device(stack, fabric)
+        stack.enter_context(open_udp_socket(get_namespace(fabric, 2)))
+        host = fabric.query("status")["hosts"][0]
+        # This station answers no ARP request, as if its answers waited in the queue.
+        run_ip(namespace, "link add br0 address 02:00:00:00:01:07 arp off type bridge",
+               "link set dev br0 addrgenmode none", "link set dev br0 up",
+               "link set dev tap0 master br0")
+        station = stack.enter_context(open_socket(
+            namespace, socket.SOCK_RAW, socket.htons(0x800), socket.AF_PACKET))
+        station.bind(("br0", 0x800))
+        send_numbers(stack.enter_context(open_socket(namespace)), slow_address, range(6000))
+        mac, address = bytes.fromhex("020000000107"), socket.inet_aton(host["ip"])
+        station.sendto(b"\xff" * 6 + mac + bytes.fromhex("0806 0001 0800 0604 0001")
+                       + mac + address + bytes(6) + address, ("tap0", 0x806))
+        wait_until(lambda: read_qdiscs(namespace, "tap0")["root"]["qlen"] == 0)
+        sender = stack.enter_context(open_socket(get_namespace(fabric, 1)))
+
+        def read_destination() -> bytes:
+            send_numbers(sender, host["ip"], [0])
+            return station.recv(2048)[:6]
+
+        stack.enter_context(open_udp_socket(namespace))
+        wait_until(lambda: read_destination() == mac)
+        delivered_count = fabric.get_totals()["delivered"]
+        while fabric.get_totals()["delivered"] < delivered_count + 300:
+            assert read_destination() == mac
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="such a device has one queue")
+def test_slow_destination_stops_no_other_flow_of_a_device_that_existed_before(make_fabric) -> None:
+    fabric = make_fabric()
+    with contextlib.ExitStack() as stack:
+        namespace, address, slow_address = start_with_existing_device(stack, fabric)
+        stack.enter_context(open_udp_socket(get_namespace(fabric, 2)))
+        receiver = stack.enter_context(open_udp_socket(get_namespace(fabric, 1)))
+        send_numbers(stack.enter_context(open_socket(namespace)), slow_address, range(14_000))
+        send_numbers(stack.enter_context(open_socket(namespace)), address, [0])
+        receiver.settimeout(3)
+        receiver.recv(2048)
+
+
 @pytest.mark.parametrize("has_flood", [False, True])
 def test_sockets_of_a_device_that_existed_before_lose_nothing(make_fabric, has_flood: bool) -> None:
     count = 25_000
     fabric = make_fabric()
-    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}], defaults={"link_rate": "200Mbit"},
-                hosts=[{"host": 0, "prefixes": ["10.0.0.0/24"]}], switches=THREE_RACKS["switches"],
-                links=[*LINKS, {"link": "tor-2:agg-0", "rate": "1Mbit"}])
     with contextlib.ExitStack() as stack:
-        namespace = stack.enter_context(create_namespace())
-        run_ip(namespace, "link set dev lo up", "tuntap add tap0 mode tap",
-               "link set dev tap0 addrgenmode none", "link set dev tap0 up")
-        prefix = ("nsenter", f"--net=/run/netns/{namespace}")
-        fabric.run = functools.partial(fabric.run, prefix=prefix)
-        stack.callback(delattr, fabric, "run")
-        stack.callback(fabric.stop)
-        fabric.run("up", fabric.topology)
-        host = fabric.query("status")["hosts"][0]
-        run_ip(namespace, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
-               f"route add default via {host['gateway_ip']}")
-        address, slow_address = add_namespaces(fabric, 1, 2)
+        namespace, address, slow_address = start_with_existing_device(stack, fabric)
         receiver = stack.enter_context(open_udp_socket(get_namespace(fabric, 1)))
         sender = stack.enter_context(open_socket(namespace))
         container = stack.enter_context(add_routed_container(namespace))

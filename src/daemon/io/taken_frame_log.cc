@@ -31,6 +31,22 @@ void AddLeftFrames(SteeringChoice& choice, size_t frame_count) {
   StoreCount(choice.left_state, choice.left_state + increment);
 }
 
+void AddCount(uint64_t& count, uint64_t increment, uint64_t& max_count) {
+  count = std::min(count + increment, LoadCount(max_count));
+}
+
+// Repeats the count of the device's egress program.
+int CountAnnouncements(Bytes frame, uint64_t& arp_source) {
+  if (frame.size() < kEthernetHeaderSize) return 0;
+  const uint64_t source = LoadInteger<uint32_t>(&frame[kSourceSuffixOffset]);
+  const bool has_new_source =
+      LoadInteger<uint16_t>(&frame[kEthernetHeaderSize - 2]) == kArpEtherType &&
+      std::exchange(arp_source, source) != source;
+  return static_cast<int>(has_new_source) +
+         static_cast<int>(
+             std::ranges::count(kBroadcastAddresses, LoadInteger<uint64_t>(frame.data()) >> 16));
+}
+
 void AddTakenCount(FrameCounterValue& value, size_t queue_index, size_t frame_count) {
   uint64_t& taken_count = value.taken_counts[queue_index];
   StoreCount(taken_count, std::min<uint64_t>(taken_count + frame_count,
@@ -50,7 +66,11 @@ TakenFrameLog::TakenFrameLog(const FileDescriptor& counter) {
 
 void TakenFrameLog::AddRead(size_t queue_index, Bytes frame, size_t frame_count) {
   if (!value_) return;
-  if (queue_index == kDiscardQueue) {
+  if (is_adopted()) {
+    AddCount(value_->read_packet_count, 1, value_->passed_packet_count);
+    AddCount(value_->read_announcement_count, CountAnnouncements(frame, value_->read_arp_source),
+             value_->offered_announcement_count);
+  } else if (queue_index == kDiscardQueue) {
     AddTakenCount(*value_, queue_index, frame_count);
   } else if (queue_index == kUnpausedQueue) {
     if (const std::optional<size_t> index = GetSourceSlotIndex(frame)) {
@@ -104,7 +124,14 @@ bool TakenFrameLog::Settle(const SentFrameCounts& counts, bool is_synchronized) 
     StoreCount(taken_count, std::max(taken_count, counts.entered_counts[index]));
   }
   const uint64_t entered_count = counts.GetEnteredCount();
-  if (entered_count == settled_count_ || is_adopted()) return true;
+  if (is_adopted()) {
+    // The filter counts a packet's frames first.
+    const uint64_t passed_count = LoadCount(value_->passed_packet_count);
+    if (CountPendingFrames(0) == 0) value_->read_packet_count = passed_count;
+    value_->read_announcement_count = LoadCount(value_->offered_announcement_count);
+    return true;
+  }
+  if (entered_count == settled_count_) return true;
   // A state covers only frames of `counts` if no other had begun when it was read.
   const auto settle_choice = [&](SteeringChoice& choice) {
     const uint32_t state = LoadEnteredState(choice);
@@ -126,9 +153,12 @@ bool TakenFrameLog::Settle(const SentFrameCounts& counts, bool is_synchronized) 
 
 bool TakenFrameLog::IsPausable(Bytes frame) const {
   const std::optional<size_t> index = GetFlowSlotIndex(frame);
-  if (!index) return false;
-  SteeringChoice& slot = value_->flow_slots[*index];
-  return (LoadCount(slot.state) | LoadCount(slot.left_state)) != 0;
+  return index && LoadCount(value_->pausable_positions[*index]) > value_->read_packet_count;
+}
+
+bool TakenFrameLog::HasUnreadAnnouncement() const {
+  return is_adopted() &&
+         LoadCount(value_->offered_announcement_count) > value_->read_announcement_count;
 }
 
 uint64_t TakenFrameLog::CountPendingFrames(size_t queue_index) const {

@@ -32,8 +32,10 @@ class TakenFrameLog {
 
   // Whether the device is a user's, and has the fabric's qdisc.
   [[nodiscard]] bool is_adopted() const { return value_ && value_->former_ring_length != 0; }
-  // For a frame of such a device; see LoadCountingFilter.
+  // For a frame of such a device, before AddRead: whether its flow slot has an unread packet that
+  // is TCP or has a socket. So a flood in that slot cannot get a socket's frames dropped.
   [[nodiscard]] bool IsPausable(Bytes frame) const;
+  [[nodiscard]] bool HasUnreadAnnouncement() const;
 
   // See FrameCounterValue. Both are null without a counter.
   [[nodiscard]] uint64_t* steering_hash() const {

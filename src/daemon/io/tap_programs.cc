@@ -2,6 +2,7 @@
 
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
+#include <linux/if_ether.h>
 #include <linux/if_packet.h>
 
 #include <memory>
@@ -25,16 +26,36 @@ constexpr int32_t kTcxDrop = 2;
 constexpr uint32_t kMaxProgramCount = 64;
 constexpr uint32_t kCounterKey = 0;
 
+// Runs `body` if the frame's destination is `address`.
+bpf::Program SkipUnlessDestination(uint64_t address, const bpf::Program& body) {
+  return bpf::Join({bpf::LoadFrameBytes(BPF_W, 0),
+                    bpf::SkipIf(BPF_REG_0, BPF_JNE, address >> 16,
+                                {bpf::LoadFrameBytes(BPF_H, 4),
+                                 bpf::SkipIf(BPF_REG_0, BPF_JNE, address & UINT16_MAX, {body})})});
+}
+
+bpf::Program CountAnnouncement(const FileDescriptor& counter) {
+  const bpf::Program count =
+      bpf::Join({LoadMapAddress(BPF_REG_1, counter),
+                 CountFrames(BPF_REG_1, offsetof(FrameCounterValue, offered_announcement_count))});
+  constexpr size_t kSourceOffset = offsetof(FrameCounterValue, offered_arp_source);
+  const bpf::Program count_new_source = bpf::Join(
+      {bpf::LoadFrameBytes(BPF_W, kSourceSuffixOffset), LoadMapAddress(BPF_REG_1, counter),
+       bpf::LoadWord(BPF_REG_2, BPF_REG_1, kSourceOffset),
+       bpf::StoreWord(BPF_REG_1, kSourceOffset, BPF_REG_0),
+       bpf::SkipIfRegisters(BPF_REG_0, BPF_JEQ, BPF_REG_2, {count})});
+  return bpf::Join({bpf::LoadFrameBytes(BPF_H, offsetof(ethhdr, h_proto)),
+                    bpf::SkipIf(BPF_REG_0, BPF_JNE, ETH_P_ARP, {count_new_source}),
+                    SkipUnlessDestination(kBroadcastAddresses[0], count),
+                    SkipUnlessDestination(kBroadcastAddresses[1], count)});
+}
+
 // Linux sends an MLD report when a device gets an IPv6 address or its carrier, which is before the
 // ToR reads it. No ToR needs one, and it would count as a lost frame.
 bpf::Program DropListenerReport() {
-  // The destination is 33:33:00:00:00:16 (RFC 3810, section 5.2.14).
-  const bpf::Program drop =
-      bpf::Join({Compute(BPF_MOV, BPF_REG_0, kTcxDrop), {{.code = BPF_JMP | BPF_EXIT}}});
-  return bpf::Join({bpf::LoadFrameBytes(BPF_W, 0),
-                    bpf::SkipIf(BPF_REG_0, BPF_JNE, 0x3333'0000,
-                                {bpf::LoadFrameBytes(BPF_H, 4),
-                                 bpf::SkipIf(BPF_REG_0, BPF_JNE, 0x16, {drop})})});
+  // RFC 3810, section 5.2.14.
+  return SkipUnlessDestination(0x3333'0000'0016,
+                               bpf::Join({Compute(BPF_MOV, BPF_REG_0, kTcxDrop), bpf::Exit()}));
 }
 
 bool AttachToTcx(int device_index, uint32_t hook, const FileDescriptor& program) {
@@ -92,10 +113,10 @@ FileDescriptor LoadDroppingFilter() {
 
 bool AttachHookPrograms(int device_index, const FileDescriptor& counter, bool is_owned) {
   const FileDescriptor egress_program = LoadProgram(
-      BPF_PROG_TYPE_SCHED_CLS,
-      {is_owned ? DropListenerReport() : bpf::Program(), LoadMapAddress(BPF_REG_1, counter),
-       CountFrames(BPF_REG_1, offsetof(SentFrameCounts, offered_count)),
-       Compute(BPF_MOV, BPF_REG_0, kTcxNext)});
+      BPF_PROG_TYPE_SCHED_CLS, {is_owned ? DropListenerReport() : CountAnnouncement(counter),
+                                LoadMapAddress(BPF_REG_1, counter),
+                                CountFrames(BPF_REG_1, offsetof(SentFrameCounts, offered_count)),
+                                Compute(BPF_MOV, BPF_REG_0, kTcxNext)});
   // DetachHookPrograms recognizes it by the counter.
   const FileDescriptor ingress_program =
       LoadProgram(BPF_PROG_TYPE_SCHED_CLS,

@@ -49,10 +49,25 @@ inline constexpr size_t kSourceSlotCount = 1024;
 inline constexpr size_t kDatagramBucketCount = 256;
 inline constexpr size_t kDatagramBucketLength = 32;
 
+// Ethernet's broadcast address, and the multicast address of all IPv6 nodes.
+inline constexpr std::array<uint64_t, 2> kBroadcastAddresses = {0xffff'ffff'ffff, 0x3333'0000'0001};
+
+inline constexpr size_t kSourceSuffixOffset = 8;
+
 struct FrameCounterValue {
   SentFrameCounts sent;
   // The steering program counts a frame here before it changes anything else.
   uint64_t begun_count = 0;
+  // Of a user's device: the packets that its filter has passed, and those that the ToR has read.
+  uint64_t passed_packet_count = 0;
+  uint64_t read_packet_count = 0;
+  // Of a user's device: the frames that can announce a MAC address, as offered and as read. A
+  // broadcast counts, and so does an ARP frame with another source than the previous one's.
+  uint64_t offered_announcement_count = 0;
+  uint64_t read_announcement_count = 0;
+  // The last four bytes of those sources.
+  uint64_t offered_arp_source = 0;
+  uint64_t read_arp_source = 0;
   // See TakenFrameLog.
   std::array<uint64_t, kTapQueueCount> taken_counts{};
   // SteeringProgram::hash of the attached program.
@@ -66,6 +81,8 @@ struct FrameCounterValue {
   std::array<PerClass<SteeringChoice>, kSteeringGroupCount> groups{};
   std::array<SteeringChoice, kFlowSlotCount> flow_slots{};
   std::array<SteeringChoice, kSourceSlotCount> source_slots{};
+  // Of a user's device, by flow slot: the passed_packet_count after its last pausable packet.
+  std::array<uint64_t, kFlowSlotCount> pausable_positions{};
 };
 
 FileDescriptor CreateFrameCounter();

@@ -64,6 +64,8 @@ void TapQueueReader::BeginBatch() {
 size_t TapQueueReader::GetBacklogLimit(size_t layout_index) const {
   if (!IsPausableQueue(layout_index)) return SIZE_MAX;
   if (is_input_file_full_ || input_.MustYieldSpace(layout_index)) return 0;
+  // An announcement must not wait in a device's only queue while frames go to the former address.
+  if (log_.HasUnreadAnnouncement()) return SIZE_MAX;
   return IsTcpQueue(layout_index) ? limits_.tcp_backlog.value() : limits_.other_backlog;
 }
 
@@ -115,6 +117,7 @@ bool TapQueueReader::ReadQueue(size_t index, bool has_paused_queue) {
     const bool has_no_socket = log_.is_adopted() && !log_.IsPausable(*frame);
     const size_t frame_count = input_.Push(ParseHeader(header), *frame, now,
                                            has_no_socket ? kUnpausedQueue : layout_index);
+    if (log_.HasUnreadAnnouncement()) announcement_time_ = now;
     log_.AddRead(index, *frame, frame_count);
     Totals& totals = totals_[index];
     ++totals.read_count;

@@ -47,6 +47,8 @@ class TapQueueReader {
     return input_.last_queue_index() - std::min(input_.last_queue_index(), first_layout_index_);
   }
   [[nodiscard]] const Totals& GetTotals(size_t index) const { return totals_[index]; }
+  // Of a device with one queue: frames with an earlier push time precede its last announcement.
+  [[nodiscard]] TimePoint announcement_time() const { return announcement_time_; }
   // Returns those of `queues` whose rings are known to be empty now.
   TapQueueSet SelectEmptyQueues(TapQueueSet queues);
 
@@ -73,6 +75,7 @@ class TapQueueReader {
   // Both are by the index in queues_. The first are not known to be empty.
   TapQueueSet ready_queues_;
   std::array<Totals, kTapQueueCount> totals_;
+  TimePoint announcement_time_ = TimePoint::min();
   // Of this batch.
   size_t read_count_ = 0;
   size_t read_size_ = 0;

@@ -421,16 +421,20 @@ SteeringProgram LoadFirstSteeringProgram(const FileDescriptor& counter, const Ho
 }
 
 FileDescriptor LoadCountingFilter(const FileDescriptor& counter) {
-  constexpr uint8_t kIsPausable = kQueue;
+  constexpr size_t kPassedOffset = offsetof(FrameCounterValue, passed_packet_count);
+  const Program store_position =
+      Join({StoreVariables(), AddressFlowSlot(BPF_REG_1, /*uses_ports=*/true),
+            Compute(BPF_ADD, BPF_REG_1,
+                    offsetof(FrameCounterValue, pausable_positions) - kFlowSlotOffset),
+            LoadWord(BPF_REG_2, kCounter, kPassedOffset), StoreWord(BPF_REG_1, 0, BPF_REG_2)});
   return bpf::LoadProgram(
       BPF_PROG_TYPE_SOCKET_FILTER,
       {bpf::LoadMapAddress(kCounter, counter), CountFrames(kCounter, kEnteredOffset),
+       Compute(BPF_MOV, BPF_REG_2, 1),
+       UpdateAtomically(BPF_ADD, kCounter, kPassedOffset, BPF_REG_2),
        bpf::SkipUnlessIpPacket(
-           /*has_ipv6=*/true,
-           {Compute(BPF_MOV, kIsPausable, 0), LoadVariable(BPF_REG_0, kProtocol),
-            SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_TCP, {Compute(BPF_MOV, kIsPausable, 1)}),
-            SkipUnlessSocket(Compute(BPF_MOV, kIsPausable, 1)), StoreVariables(),
-            AddressFlowSlot(BPF_REG_1, /*uses_ports=*/true), StoreWord(BPF_REG_1, 0, kIsPausable)}),
+           /*has_ipv6=*/true, {SkipUnlessSocket(store_position), LoadVariable(BPF_REG_0, kProtocol),
+                               SkipIf(BPF_REG_0, BPF_JNE, IPPROTO_TCP, {store_position})}),
        LoadPacketField(BPF_REG_0, offsetof(__sk_buff, len))});
 }
 

@@ -43,8 +43,8 @@ SteeringProgram LoadSteeringProgram(const FileDescriptor& counter, const HostAdd
 // result gives all packets the default class and a fixed queue.
 SteeringProgram LoadFirstSteeringProgram(const FileDescriptor& counter, const HostAddresses& host,
                                          const ClassPlan& classes);
-// For TUNSETFILTEREBPF, on a user's device. It counts and passes each frame. The state of its flow
-// slot then says whether the frame is TCP or has a socket.
+// For TUNSETFILTEREBPF, on a user's device. It counts and passes each frame, and sets
+// pausable_positions for one that is TCP or has a socket.
 FileDescriptor LoadCountingFilter(const FileDescriptor& counter);
 // Differs for arguments that give different programs.
 uint64_t HashSteeringProgram(const HostAddresses& host, const ClassPlan& classes);

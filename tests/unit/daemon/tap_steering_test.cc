@@ -229,6 +229,23 @@ TEST_F(TapSteeringTest, BridgedPacketsWithoutASocketArePausedOnlyFromTheHostsAdd
   }
 }
 
+TEST_F(TapSteeringTest, FloodOfManyFlowsLeavesASocketsFrameOfAUsersDevicePausable) {
+  program_ = LoadCountingFilter(counter_);
+  *log_.former_ring_length() = 1;
+  const Frame own_frame = BuildUdpFrame(1, {});
+  SelectQueue(own_frame);
+  std::vector<Frame> flood;
+  for (uint16_t port = 0; port < 40'000; ++port) {
+    SelectQueue(flood.emplace_back(BuildUdpFrame(2, {.port = port})), /*has_socket=*/false);
+  }
+  EXPECT_TRUE(log_.IsPausable(own_frame));
+  log_.AddRead(0, own_frame, 1);
+  for (const Frame& frame : flood) {
+    ASSERT_FALSE(log_.IsPausable(frame));
+    log_.AddRead(0, frame, 1);
+  }
+}
+
 TEST_F(TapSteeringTest, SourceBecomesPausableOnceItsUnpausedFramesAreRead) {
   const Frame frame = BuildUdpFrame(1, {});
   EXPECT_EQ(SelectQueue(frame, /*has_socket=*/false, Origin::kRouted), kUnpausedQueue);
