@@ -30,23 +30,36 @@ Control work had budgets by elapsed time and by the emulated link rate. Neither 
 
 **The wrong guess was that a smaller share would do,** and that the kernel could enforce it by weights. Too few heartbeats keep no link up. They also do harm, by reading of `LinkMonitor`: a link that has had one counts as late, and its switch then no longer excuses its own stall. With a fifth of the CPU time for them, 7,900 link ends went down, and without them 1,500 to 3,200.
 
-So `HeartbeatBudget` is all or nothing. Its credit is 32 periods of heartbeats, after which the neighbors avoid a starved switch anyway. The batches earn it with half of their CPU time, and by being on time. The second keeps the stream to a dead neighbor going on an idle switch, where it can cost more than the batches. Without credit, the switch behaves as in 0.4.0, and its thread runs only for the streams: if an eighth of the batches' CPU time has paid for the last run, or if the switch has sent no probe for H/2, and then in each H/4. Suspended heartbeats are charged what they would have cost. Otherwise they would return whenever the credit was full, and stop delivery again.
+So on a machine that is short of CPU time, `HeartbeatBudget` is all or nothing. Its credit is 32 periods of heartbeats, after which the neighbors avoid a starved switch anyway. The batches earn it with half of their CPU time, and by being on time. The second keeps the stream to a dead neighbor going on an idle switch, where it can cost more than the batches. Without credit, the switch behaves as in 0.4.0, and its thread runs only for the streams: if an eighth of the batches' CPU time has paid for the last run, or if the switch has sent no probe for H/2, and then in each H/4. Suspended heartbeats are charged what they would have cost. Otherwise they would return whenever the credit was full, and stop delivery again.
 
 That a thread beyond its budget should wait was [tried before](heartbeat.md#wrong-guesses), and took links down. That version ran whenever it had earned a little, which is the row with one run in each second.
 
-**Cost:** a switch that gets almost no CPU time for over 32 P loses its links between its batches, as in 0.4.0. Its streams then have at most 512 copies in each H instead of 2,048, and fewer while its batches run.
+**Cost:** a suspended switch loses its links between its batches, as in 0.4.0. Its streams then have at most 512 copies in each H instead of 2,048, and fewer while its batches run.
 
 ### A shortage that other programs cause
-**Here the suspension does harm.** `bench/overload_curve.py busy-all --pods 4 --duration 8` runs six busy loops on each core for 10 s. The threads had `SCHED_FIFO` available, so by reasoning they took their time from the loops, and not from the batches.
+**Here the first budget did harm.** `bench/overload_curve.py busy-all --pods 4 --duration 8` runs six busy loops on each core for 10 s. The threads had `SCHED_FIFO`, so they took their time from the loops, and a suspension gave the batches nothing. A compiler loaded the machine's other cores in most runs.
 
 | Option | Link ends down | Longest delay, s | Normal after, s |
 |---|---|---|---|
-| 0.5.0 | 0 | 10.7 | 6.8 |
+| 0.5.0 | 0 in 5 runs | 10.6 to 11.0 | 6.8 to 14.6 |
 | Never suspended | 0 | 10.7 | 10.2 |
-| **Suspension** | 3,423 | 15.3 | 10.3 |
+| Only the batches earn credit | 3,423; 3,766 | 15.3; 15.6 | 10.3; 13.3 |
 | ... but a run is free if it begins within 1 ms and takes under 1/400 of the time | 2,905 | 15.2 | 11.1 |
+| **A real-time thread also earns 1/400 of the elapsed time** | 0 to 16 in 8 runs | 10.3 to 11.4; once 14.0 | 6.8 to 22 |
 
-The last option also failed under the quota, with 397 to 3,217 packets, probably because throttled threads wake together and look punctual. The suspension stays, since without it nothing arrives under a quota. The next attempt should record whether the thread has a real-time policy, which neither a quota nor a session's share charges, and then give it a part of the cores that is divided among the machine's switches.
+The free runs also failed under the quota, with 397 to 3,217 packets, probably because throttled threads wake together and look punctual. They inferred what `sched_setattr` reports: a real-time thread is charged to neither a quota nor a scheduler group's share. Where the kernel refuses that policy, as in a cgroup under `CONFIG_RT_GROUP_SCHED`, the batches still earn all credit, and 4,020 to 4,077 packets arrived under the quota. Three of the eight runs logged each exhausted budget and had none, with 0, 3 and 8 link ends down. The guess is the spines' nice 6: with at most 3, as in 0.5.0, two such runs had none down. In a third, one agg with 24 ports needed more than its 1/400, and was suspended for 2 s, with 39 link ends down. So that part should grow with the ports.
+
+Two options were not built. A part of the cores that is divided by ports needs the machine's number of switches, which `max_probe_period` implies only while it is `auto`. And a suspension only while the cgroup is throttled would have left the same bug behind a low `cpu.shares`:
+
+| An ordinary thread | 0.5.0 | Now |
+|---|---|---|
+| 30% of the idle CPU time by `cpu.shares`, beside a busy loop: packets of 3,840; link ends down | 22; 0 | 4,046; 6,582 |
+| `busy-all` without `CAP_SYS_NICE`: link ends down; longest delay, s | 2,527; 13.8 | 3,342; 14.6 |
+
+There the heartbeats do take the batches' time, so links and delivery exclude each other. Delivery ranks higher, and the suspension stays. `KnownIssueTest.SwitchWithSuspendedHeartbeatsKeepsItsLinksUp` shows its price.
+
+### One starved switch
+A switch that alone is late crowds out nobody, so its suspension only took links down. The agent knows from its neighbors' answers whether they are late. While half of those on its machine are timely, an exhausted budget only ends the thread's priority, as in 0.5.0. Keeping the priority too would let the real-time threads of one core's spines take all of it. With a ToR's main thread at `cpu.shares` 2 beside six busy loops for 8 s, both its link ends went down before, and none does now or in 0.5.0: with `SCHED_FIFO` at P = 20 ms, and without privileges at 50 ms.
 
 ### A deeper shortage
 The same fabric with about a tenth of its idle CPU time, 3% of a core. **0.4.0 is still better here.**
@@ -76,6 +89,17 @@ Four runs in each H were a budget by elapsed time again. So are the runs after H
 
 A switch has two kinds of work: packets, by its ports' rate, and probes and system calls, by their number. Its weight now follows the larger one, each relative to the busiest switch, which gives 19 and 3 here. The [square root](scheduler-weights.md#the-square-root) was a fit to the reference preset, whose ToRs have half of a spine's ports. They keep nice 3, and its aggs get 1 instead of 2, which is nearer to their measured 1.5 times a ToR's CPU time.
 
+### Beside programs in the same session
+Weights can only fall without a privilege, so the fabric as a whole has become lighter. 96 ToRs and 4 aggs on 3 cores, without `CAP_SYS_NICE`, with P = 21 ms and six busy loops on each core in the fabric's session. One agg is paused, which takes 50 link ends down.
+
+| Nice of a ToR: batches, heartbeats | Link ends down | Slowest failover, P | Longest delivery gap, s |
+|---|---|---|---|
+| 3, 3: 0.5.0 | 50; 50 | 2.6; 4.1 | 0.30; 0.19 |
+| 13, 13 | 1,099 | 24.4 | 0.89 |
+| **13, 3** | 56; 50 | 4.9; 4.7 | 0.49; 0.45 |
+
+So a switch starts with at most 3, and its main thread takes the rest once the heartbeat thread exists. The 504 racks then deliver 30,000 packets a second or more, and 22,000 without privileges. Not built: negative values for the aggs, which would undo the fix for unprivileged users; and a session of the switches' own, which does nothing in a cgroup.
+
 ## The underlay
 A silent link gives no feedback, and 2,048 copies in each H are what tells a loss of 99% from a cut. Loss ranks above delay, so a stream keeps its rate until there is a sign of a queue:
 
@@ -83,6 +107,8 @@ A silent link gives no feedback, and 2,048 copies in each H are what tells a los
 - The link's own socket has over 4 KB waiting in the machine. That also works when all remote neighbors are silent.
 
 The stream then has one copy in each period, like the probes that the underlay has carried before, and doubles in each H/4. Not built: a lower rate after the link's removal, which would hide a very lossy repair and leave the first H as it was; and the highest rate that the link has carried, which on an idle link weakens the promise without any shortage.
+
+On real processes, a spine with a saturated underlay kept its session on a link that lost 98% for 35 s at P = 50 ms, as in 0.5.0.
 
 Probes keep a full queue full, whatever has filled it: links flap, and each change sends more probes. **Simulated**, with P = 1 ms. *Recovery* is the time until delivery resumes after the queues of 250 P have filled, if the load takes 70% of the underlay. *Too slow* is an underlay that carries 75% of the probes, without a fallback; 83 packets a second is the target.
 
@@ -99,7 +125,7 @@ Probes keep a full queue full, whatever has filled it: links flap, and each chan
 Any lower threshold can hold the round trip under the 10 P at which the fallback begins, and still leave data nothing. At 10 P no failover deadline applies.
 
 ## What is left
-There are two budgets, for CPU time and for the underlay, and probes obey only the second. First comes [the harm beside other programs](#a-shortage-that-other-programs-cause), and then:
+There are two budgets, for CPU time and for the underlay, and probes obey only the second. A real-time thread's part of the elapsed time does not shrink with the number of switches on its core, so 400 of them can take all of it, as in 0.5.0. Further:
 
 1. **The gap at the start of a CPU shortage** was not traced. The guess: while heartbeats run, `LinkMonitor` excuses no stall, so their end takes all links down at once with high grades, and floods and detour searches then use the little CPU time. Count map changes and profile those seconds. If so, let a suspension restart each link's silence.
 2. **The runs after H/2** help one starved switch and hurt a starved machine. A switch cannot tell the two apart, but the launcher's process can see all switches' CPU time. Or make such a run cheap: one copy on each link, and no read of `/proc`.
