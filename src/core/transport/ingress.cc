@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kDropInterval = std::chrono::microseconds(1);
 // Spreads the requests that follow an outage of all uplinks.
 constexpr size_t kPolledRacksPerPeriod = 4;
-// In one of this many probe periods, backlogs take equal turns, so that they cannot starve.
-constexpr int kBacklogTurnPeriods = 8;
 
 }  // namespace
 
@@ -345,14 +343,7 @@ void Ingress::Poll() {
 void Ingress::SendClass(TrafficClass scheduling_class, ChannelQueue& blocked) {
   ChannelQueue& ready = ready_[scheduling_class];
   size_t overtaken_count = 0;
-  // The backlogs that share the class take the room that its other channels leave.
-  ChannelQueue backlogs;
-  if (ledger_.held_size() > 0 &&
-      context_.now.time_since_epoch() / context_.limits.probe_period % kBacklogTurnPeriods != 0) {
-    backlogs = ready.ExtractIf([](const IngressChannel& channel) { return channel.IsBacklog(); });
-  }
-  while (!ready.empty() || !backlogs.empty()) {
-    if (ready.empty()) ready = std::exchange(backlogs, {});
+  while (!ready.empty()) {
     IngressChannel* channel = ready.PopFront();
     if (!channel->IsReadyToSend()) {
       channel->is_scheduled = false;
