@@ -83,6 +83,24 @@ def test_forwarded_flood_in_a_tunnel_loses_only_its_own_packets(make_fabric) -> 
     assert fabric.get_totals()["refused"]["tap_overflow"] > 0
 
 
+@pytest.mark.parametrize("size", [4, pytest.param(1400, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the ToR reads them at once, and keeps 6 MB"))])
+def test_routed_packets_outlast_a_pause_of_their_tor(make_fabric, size: int) -> None:
+    count = 10_000
+    fabric = start_graph(make_fabric(), defaults={"link_rate": "20Mbit"},
+                         hosts=[{"host": 0, "prefixes": ["10.0.0.0/24"]}])
+    _, address = add_namespaces(fabric, 0, 1)
+    with (add_routed_container(get_namespace(fabric, 0)) as container,
+          open_socket(container) as sender, open_udp_socket(get_namespace(fabric, 1)) as receiver):
+        fabric.run("fault", "pause", "tor-0")
+        send_numbers(sender, address, range(count), size=size)
+        fabric.run("fault", "resume", "tor-0")
+        wait_until(lambda: (totals := fabric.get_totals())["accepted"]
+                   + sum(totals["refused"].values()) >= count)
+        assert_no_loss_is_counted(fabric)
+        assert receive_numbers(receiver, count) == list(range(count))
+
+
 def test_tcp_backlog_for_a_slow_destination_stops_no_other_tcp(make_fabric) -> None:
     fabric = start_graph(make_fabric(), switches=SWITCHES | {"tor-0": 2},
                          defaults={"link_rate": "1Mbit", "host_link_rate": "100Mbit"},

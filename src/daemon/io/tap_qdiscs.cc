@@ -123,14 +123,18 @@ bool OpenPlug(const TapQdiscs& qdiscs, RouteSocket& socket, size_t index) try {
   return false;
 }
 
+uint32_t GetFifoLength(const TapQdiscs& qdiscs, size_t index) {
+  if (IsTcpQueue(index) || qdiscs.queue_count == 1) return kMixedFifoLength;
+  // The unpaused queue's fills only while the ToR is paused or dead.
+  if (index == kUnpausedQueue) return kMaxSocketlessBacklog;
+  return index == kDiscardQueue ? kTapQueueLength : kFifoLength;
+}
+
 void AddFifo(const TapQdiscs& qdiscs, RouteSocket& socket, size_t index) {
-  const bool is_unpaused = qdiscs.queue_count > 1 && !IsPausableQueue(index);
-  const uint32_t length =
-      IsTcpQueue(index) || qdiscs.queue_count == 1 ? kMixedFifoLength : kFifoLength;
   socket.SendRequest(RTM_NEWQDISC, kReplaceFlags,
                      NetlinkRequest(AddressQueue(qdiscs, index))
                          .AddAttribute(TCA_KIND, QdiscKind{"pfifo"})
-                         .AddAttribute(TCA_OPTIONS, is_unpaused ? kTapQueueLength : length));
+                         .AddAttribute(TCA_OPTIONS, GetFifoLength(qdiscs, index)));
 }
 
 }  // namespace
