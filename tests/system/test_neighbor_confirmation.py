@@ -1,13 +1,19 @@
 """Links between machines keep the kernel's ARP entries confirmed."""
 
+import contextlib
+import os
+import signal
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import pytest
 
-from harness import Fabric, assert_delivery, create_machines, wait_until
+from harness import TIMEOUT_S, Fabric, assert_delivery, create_machines, wait_until
 from test_machines import NAMESPACE_ADDRESSES, namespace_prefixes, write_key  # noqa: F401
+
+FIRST_MAC = "02:00:00:00:00:01"
 
 
 def set_sysctls(prefix: tuple[str, ...], directory: str, **values: int) -> None:
@@ -57,18 +63,42 @@ def test_short_outage_that_evicts_arp_entries_ends_no_session(
     assert sum(link["session_resets"] for link in machines[0].query("stats")["links"]) == 0
 
 
+@contextlib.contextmanager
+def pause_switches(machine: Fabric) -> Iterator[None]:
+    pids = [row["pid"] for row in machine.query("status")["switches"]]
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda: all(") T " in path.read_text() for pid in pids
+                               for path in Path(f"/proc/{pid}/task").glob("*/stat")))
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
 def count_resets_after_carrier_losses(make_fabric: Callable[[], Fabric],
                                       prefixes: list[tuple[str, ...]],
                                       has_other_sender: bool = False,
-                                      start_prefix: tuple[str, ...] = ()) -> int:
-    """The first machine loses its carrier six times. Returns the second one's session resets."""
-    def run_ip(arguments: str, index: int = 1) -> None:
-        subprocess.run([*prefixes[index], "ip", *arguments.split()], check=True)
+                                      start_prefix: tuple[str, ...] = (),
+                                      resolution_timeout_s: float = TIMEOUT_S) -> int:
+    """The first machine loses its carrier six times. Returns the second one's session resets.
+
+    Asserts that the links work after each outage although the kernel never repeats an ARP request.
+    """
+    def run_ip(arguments: str, index: int = 1) -> str:
+        return subprocess.check_output([*prefixes[index], "ip", *arguments.split()], text=True)
+
+    def get_arp_entry() -> str:
+        return run_ip(f"neighbor show {NAMESPACE_ADDRESSES[1]}", index=0)
+
+    def count_refused_sends() -> int:
+        return machines[0].get_totals()["ignored_datagrams"]["send_refused"]
 
     # If both ends of a veth pair have one index, Linux handles a change of its carrier up to 1 s
     # late, and the bridge port forwards nothing between the outages.
     for arguments in ("link delete eth0",
-                      "link add eth0 index 10 up type veth"
+                      f"link add eth0 index 10 address {FIRST_MAC} up type veth"
                       f" peer name eth0 index 11 netns {prefixes[1][-1]}",
                       f"address add {NAMESPACE_ADDRESSES[0]}/24 dev eth0"):
         run_ip(arguments, index=0)
@@ -76,21 +106,34 @@ def count_resets_after_carrier_losses(make_fabric: Callable[[], Fabric],
     for arguments in ("link add bridge0 up type bridge", "link set eth0 up",
                       "link add veth0 up master bridge0 type veth peer name veth1",
                       "link set veth1 up", "link set eth0 master bridge0",
-                      f"address add {NAMESPACE_ADDRESSES[1]}/24 dev bridge0"):
+                      f"address add {NAMESPACE_ADDRESSES[1]}/24 dev bridge0",
+                      f"neighbor add {NAMESPACE_ADDRESSES[0]} lladdr {FIRST_MAC} dev bridge0"):
         run_ip(arguments)
     machines = create_machines(make_fabric, NAMESPACE_ADDRESSES)
     for machine, prefix, options in zip(machines, prefixes, (["--no-wait"], [])):
         write_key(machine, "0123456789abcdef")
         machine.start("--machine", machine.address, *options, prefix=(*prefix, *start_prefix),
-                      settings={"hold_timeout": "300ms", "probe_period": "10ms"})
-    # Each outage evicts the entry. A datagram in it loses a request, and starts a timer of 1 s.
-    for state in 6 * ["down", "up"]:
-        run_ip(f"link set eth0 {state}")
+                      settings={"hold_timeout": "600s", "probe_period": "10ms"})
+    sender, receiver = machines[0].connect_host(0), machines[1].connect_host(7)
+    assert_delivery(sender, receiver)
+    # Each outage evicts the entry. A datagram in it loses a request, and starts this timer.
+    set_sysctls(prefixes[0], "neigh", retrans_time_ms=3_600_000)
+    for _ in range(6):
+        refused_count = count_refused_sends()
+        run_ip("link set eth0 down")
+        wait_until(lambda: "lladdr" not in get_arp_entry()
+                   and count_refused_sends() > refused_count)
         if has_other_sender:
             subprocess.run([*prefixes[0], "bash", "-c",
-                            f"sleep 0.05; echo > /dev/udp/{NAMESPACE_ADDRESSES[1]}/9"], check=True)
-        time.sleep(0.2)
-    time.sleep(1)
+                            f"echo > /dev/udp/{NAMESPACE_ADDRESSES[1]}/9"], check=True)
+            assert "INCOMPLETE" in get_arp_entry()
+        # Linux enables the two ends and the bridge port in turn. A request in between is lost.
+        with pause_switches(machines[0]):
+            run_ip("link set eth0 up")
+            wait_until(lambda: "state UP" in run_ip("link show eth0", index=0)
+                       and "state forwarding" in run_ip("-details link show eth0"))
+        wait_until(lambda: "lladdr" in get_arp_entry(), resolution_timeout_s)
+        assert_delivery(sender, receiver)
     return sum(link["session_resets"] for link in machines[1].query("stats")["links"])
 
 
@@ -114,7 +157,7 @@ def test_carrier_losses_beside_another_sender_end_no_session_without_privileges(
         namespace_prefixes: list[tuple[str, ...]]) -> None:  # noqa: F811
     assert count_resets_after_carrier_losses(
         make_fabric, namespace_prefixes, has_other_sender=True,
-        start_prefix=("setpriv", "--bounding-set=-net_admin")) == 0
+        start_prefix=("setpriv", "--bounding-set=-net_admin"), resolution_timeout_s=3) == 0
 
 
 def test_links_follow_their_route_off_an_interface_without_a_carrier(
