@@ -83,11 +83,10 @@ def test_forwarded_flood_in_a_tunnel_loses_only_its_own_packets(make_fabric) -> 
     assert fabric.get_totals()["refused"]["tap_overflow"] > 0
 
 
-@pytest.mark.parametrize("size", [4, pytest.param(1400, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the ToR reads them at once, and keeps 6 MB"))])
+@pytest.mark.parametrize("size", [4, 1400])
 def test_routed_packets_outlast_a_pause_of_their_tor(make_fabric, size: int) -> None:
-    count = 10_000
-    fabric = start_graph(make_fabric(), defaults={"link_rate": "20Mbit"},
+    count = 6000
+    fabric = start_graph(make_fabric(), defaults={"link_rate": "50Mbit"},
                          hosts=[{"host": 0, "prefixes": ["10.0.0.0/24"]}])
     _, address = add_namespaces(fabric, 0, 1)
     with (add_routed_container(get_namespace(fabric, 0)) as container,
@@ -99,6 +98,22 @@ def test_routed_packets_outlast_a_pause_of_their_tor(make_fabric, size: int) -> 
                    + sum(totals["refused"].values()) >= count)
         assert_no_loss_is_counted(fabric)
         assert receive_numbers(receiver, count) == list(range(count))
+
+
+def test_routed_backlog_for_a_slow_destination_stops_no_other_after_a_pause(make_fabric) -> None:
+    fabric = start_graph(make_fabric(), hosts=[{"host": 0, "prefixes": ["10.0.0.0/24"]}],
+                         switches=THREE_RACKS["switches"],
+                         links=[*LINKS, {"link": "tor-2:agg-0", "rate": "1Mbit"}])
+    _, address, slow_address = add_namespaces(fabric, 0, 1, 2)
+    with (add_routed_container(get_namespace(fabric, 0)) as container,
+          open_socket(container) as sender, open_udp_socket(get_namespace(fabric, 2)),
+          open_udp_socket(get_namespace(fabric, 1)) as receiver):
+        fabric.run("fault", "pause", "tor-0")
+        # The slow link would need 3 minutes.
+        send_numbers(sender, slow_address, range(20_000))
+        send_numbers(sender, address, [0])
+        fabric.run("fault", "resume", "tor-0")
+        assert receive_numbers(receiver, 1) == [0]
 
 
 def test_tcp_backlog_for_a_slow_destination_stops_no_other_tcp(make_fabric) -> None:

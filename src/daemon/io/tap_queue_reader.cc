@@ -12,6 +12,12 @@ namespace {
 constexpr size_t kMaxReadsPerBatch = 1024;
 constexpr size_t kMaxReadSizePerBatch = 2 << 20;
 
+// An OutageBacklog has at least this many frames. It must shrink at a rate that ends it within
+// kMaxOutageDrainTime, but may lag by this fraction of its frames.
+constexpr uint64_t kMinOutageFrameCount = kTapQueueLength / 4;
+constexpr Duration kMaxOutageDrainTime = std::chrono::seconds(8);
+constexpr double kMaxOutageLag = 1.0 / 16;
+
 // Returns the frame, or nothing if the ring is empty.
 std::optional<Bytes> ReadRing(const FileDescriptor& queue, MutableBytes header,
                               MutableBytes frame) {
@@ -59,9 +65,28 @@ void TapQueueReader::BeginBatch() {
   ready_queues_ |= input_.ListAwaitedQueues() >> first_layout_index_;
   read_count_ = read_size_ = 0;
   is_input_file_full_ = false;
+  if (queues_.size() > 1) UpdateOutageBacklog();
+}
+
+void TapQueueReader::UpdateOutageBacklog() {
+  const uint64_t count = log_.CountPendingFrames(kUnpausedQueue);
+  const uint64_t former_count = std::exchange(unpaused_pending_count_, count);
+  // A flood keeps the port's backlog full, so late batches begin no OutageBacklog beside it.
+  if (count >= former_count + kMinOutageFrameCount &&
+      input_.GetBacklog(kUnpausedQueue) < limits_.tcp_backlog.value() / 2 && !outage_backlog_) {
+    outage_backlog_ = {limits_.get_time(), count - former_count, count};
+  }
+  if (!outage_backlog_) return;
+  const double due_fraction =
+      ToSeconds(limits_.get_time() - outage_backlog_->start_time) / ToSeconds(kMaxOutageDrainTime);
+  const double max_count = outage_backlog_->pending_count +
+                           outage_backlog_->frame_count * (kMaxOutageLag - due_fraction);
+  if (count < kMinOutageFrameCount || count > max_count) outage_backlog_.reset();
 }
 
 size_t TapQueueReader::GetBacklogLimit(size_t layout_index) const {
+  // The capacity for kUnpausedQueue equals tcp_backlog, and the rest takes the largest read.
+  if (layout_index == kUnpausedQueue && outage_backlog_) return limits_.tcp_backlog.value() / 8 * 7;
   if (!IsPausableQueue(layout_index)) return SIZE_MAX;
   if (is_input_file_full_ || input_.MustYieldSpace(layout_index)) return 0;
   // An announcement must not wait in a device's only queue while frames go to the former address.

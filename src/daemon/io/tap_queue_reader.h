@@ -53,11 +53,21 @@ class TapQueueReader {
   TapQueueSet SelectEmptyQueues(TapQueueSet queues);
 
  private:
+  // What kUnpausedQueue has got while the ToR did not run. Read at once, it would overflow the
+  // port, so it is read as space becomes free, for as long as it shrinks. A flood does not.
+  struct OutageBacklog {
+    TimePoint start_time;
+    uint64_t frame_count = 0;
+    // Of the queue, at start_time.
+    uint64_t pending_count = 0;
+  };
+
   // The index in tap_queue_layout.h. The only queue of a pausable device is like that of TCP,
   // but its frames without a socket count as those of kUnpausedQueue where the device tells.
   [[nodiscard]] size_t GetLayoutIndex(size_t index) const { return first_layout_index_ + index; }
   [[nodiscard]] size_t GetBacklogLimit(size_t layout_index) const;
   [[nodiscard]] TapQueueSet GetReadableQueues() const;
+  void UpdateOutageBacklog();
   void CollectEvents();
   bool ReadReadyQueues();
   // Returns false if the queue is empty.
@@ -76,6 +86,9 @@ class TapQueueReader {
   TapQueueSet ready_queues_;
   std::array<Totals, kTapQueueCount> totals_;
   TimePoint announcement_time_ = TimePoint::min();
+  std::optional<OutageBacklog> outage_backlog_;
+  // Of kUnpausedQueue, as the previous batch began.
+  uint64_t unpaused_pending_count_ = 0;
   // Of this batch.
   size_t read_count_ = 0;
   size_t read_size_ = 0;
