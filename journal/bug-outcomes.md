@@ -2,17 +2,19 @@
 
 Every bug that was known in 0.5.0, or that independent testers, all models, have found since. The [known issues](../README.md#known-issues) describe the open ones; [bugs/](bugs/) has each fix's cause and cost. P is the probe period, and H is `hold_timeout`.
 
-- **Labels** are those of the list of 0.5.0's bugs (K, and J for those that only the journal recorded) and of the testers' reports. *Lead* marks a suspicion in such a report. Bugs with one cause or one fix share a row.
+- **Labels** are those of the list of 0.5.0's bugs (K, and J for those that only the journal recorded) and of the testers' reports. *Lead* marks a suspicion in such a report; *Campaign* and *Review* mark what developers found. Bugs with one cause or one fix share a row.
 - **Fixed** names a test that passes. **Not rerun** means that the bug's own trigger was not tried again, so the fix rests on reasoning.
 - **Impossible** gives the argument. It is *checked* if a model other than its author has read and accepted it.
 - **Open** and **partly fixed** say what was tried, and name the expected failure if there is one.
 
-Of 219 rows, 111 are fixed, 26 partly fixed, 63 open, 9 impossible and 10 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
+Of 221 rows, 110 are fixed, 31 partly fixed, 62 open, 8 impossible and 10 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
 
 | Label | Bug | Outcome | Evidence |
 |---|---|---|---|
-| CHECK-FINAL-4 | A container behind NAT loses packets in a short outage of its ToR | Open | New in 0.6.0: the kernel's buffer for them fell from 65,536 to 4,096 frames. Not attempted |
-| PORTS-5, PORTS-7 | On a device that existed before, an announced MAC address comes late, and a socket loses packets beside many forwarded flows | Open | The first is worse than in 0.5.0. Not attempted |
+| CHECK-FINAL-4 | A container behind NAT loses packets in a short outage of its ToR | Partly fixed | `test_routed_packets_outlast_a_pause_of_their_tor`. Open, and worse than in 0.5.0, if the backlog needs over 8 s or meets a second outage ([entry](bugs/masqueraded-flow-loses-in-pause.md)) |
+| PORTS-5 | On a device that existed before, a new MAC address waits behind the backlog | Partly fixed | `test_backlog_of_a_device_that_existed_before_restores_no_former_address`. Open before Linux 6.6, and for an IPv6 host's silent change ([entry](bugs/existing-tap-device-delays-announcement.md)) |
+| PORTS-7 | On such a device, a socket loses packets beside a forwarded flood | Partly fixed | `FloodOfManyFlowsLeavesASocketsFrameOfAUsersDevicePausable`. Open if the flood fills the paused queue's 262,144 frames |
+| K10 | A host pauses within a datagram while it sends other fragments | Open | The timeout is now 500 ms. [A pause looks like a lone fragment](fragments-across-classes.md#limits), but no checked proof excludes every design |
 | FRAGMENTS-1 | A lone fragment makes a stream port spread later datagrams | Partly fixed | `DatagramsAreStillAwaitedAfterOneLoneFragment`. Open, and worse than in 0.5.0, beyond one in 5 s: `DatagramIsAwaitedAmidLoneFragments` ([entry](bugs/lone-fragment-ends-protection.md)) |
 | Lead | A TAP port spreads a datagram that its host wrote in one piece | Partly fixed | `DatagramOfAHostThatOtherQueuesBlockLeavesWhole`, `OutageOfThePortDoesNotExpireADatagram`. Open if the host is blocked for over 5 s: `DatagramOfAHostThatIsBlockedForOverFiveSecondsLeavesWhole` ([entry](bugs/outage-expires-datagram.md)) |
 | HOSTS-10 | A paused rail costs a server's fragmented datagram | Open | A second model refuted the proof that no design avoids it. `test_paused_rail_loses_no_fragmented_datagram` ([entry](bugs/paused-rail-spreads-datagram.md)) |
@@ -32,7 +34,6 @@ Of 219 rows, 111 are fixed, 26 partly fixed, 63 open, 9 impossible and 10 no bug
 | K22 | A ToR on two machines serves each side of a partition | Open | A partitioned instance looks dead (checked), but a majority rule was not built |
 | K66 | A host can send from a revoked address until its pending input is read | Open | Not attempted |
 | K16, J2 | Packets sent to an unreachable ToR do not follow their prefix | Impossible | The sender cannot tell a lost copy from a written one, so resending could repeat it (checked). J2's packet whose prefix moves twice was not examined |
-| K10 | A host pauses within a datagram while it sends other fragments | Impossible | [Until it continues, it looks like a lone fragment](fragments-across-classes.md#limits) (checked). The timeout, now 500 ms, is a choice |
 | K7 | An unannounced MAC address loses packets | Impossible | No ToR can know of it (checked). The bound fell from 1 s to 0.1 s for hosts that answer ARP ([entry](bugs/stream-client-changes-mac-address.md)) |
 | K9 | A ToR dies with both port holders | Impossible | Frames cannot outlive every holder of their descriptor (checked). The number of holders is a choice |
 | K14 | A closing client's unread frames count as `delivered` | Impossible | Linux does not say how much it had read, while several frames are written ahead (checked). `unread` bounds them |
@@ -43,7 +44,7 @@ Of 219 rows, 111 are fixed, 26 partly fixed, 63 open, 9 impossible and 10 no bug
 | CHECK-EXPIRY-2 | One earlier packet to another host lets a full port drop for a live, stalled host | Fixed | `FlowThatEndedAtTheStallCostsAStalledHostNoPacket` ([entry](bugs/full-port-hides-other-flow.md)) |
 | CHECK-EXPIRY-3 | A neighbor's restart makes a paused ToR's earlier silence count as its death | Fixed | `RestartOfItsNeighborsDoesNotProlongABriefDeathOfASilentTor` |
 | CHECK-EXPIRY-1, CHECK-FINAL-1 | A reconnecting client that reads is given up | Fixed | `test_client_that_reads_a_little_in_each_connection_is_not_given_up` |
-| PORTS-1, PORTS-2, PORTS-4 | UDP behind a bridge that floods or filters is dropped or reordered | Fixed, apart from packets without a socket | `FlowKeepsItsQueueWhenItsPacketsLoseTheirSocket`, `FullQueueDiscardsOnlyPacketsWithoutASocket`. Behind br_netfilter, nothing blocks, and a queue takes 65,536 as in 0.5.0 ([entry](bugs/bridge-detaches-packets-from-sockets.md)) |
+| PORTS-1, PORTS-2, PORTS-4 | UDP behind a bridge that floods or filters is dropped or reordered | Partly fixed | `FlowKeepsItsQueueWhenItsPacketsLoseTheirSocket`, `FullQueueDiscardsOnlyPacketsWithoutASocket`. Open behind br_netfilter, beyond 65,536 frames as in 0.5.0: `test_socket_whose_packets_a_bridge_copies_loses_none_of_over_65536` ([entry](bugs/bridge-detaches-packets-from-sockets.md)) |
 | CORE2-4 | A wipe loses packets that the ToR had discarded for an absent host | Fixed | `WipeLosesNoPacketThatItsTorHadDiscardedForAnAbsentHost` |
 | K6, K15 | A starved host, or a link that loses over 99%, is given up | Fixed | Up to 12 H: `test_stall_of_the_hosts_loses_nothing`, `SilentRackGetsItsPacketsAfterTenTimesHoldTimeout` ([entry](bugs/starvation-gives-packets-up.md)) |
 | J7, J8, J13, J16 | The RTNL lock, a long recovery, short connections or a slow ARP retry outlast H | Fixed, not rerun | They now count as silence, not as absence ([entry](bugs/starvation-gives-packets-up.md)) |
@@ -157,17 +158,18 @@ Of 219 rows, 111 are fixed, 26 partly fixed, 63 open, 9 impossible and 10 no bug
 | OPS-10, OPS-12 | A hangup or 30 s end a rollback | Fixed | `test_second_hangup_does_not_end_the_rollback`, `test_rollback_may_take_longer_than_the_timeout` |
 | OPS-13 | A rule's key without a value matches everything | Fixed | `RuleWithAKeyWithoutAValueIsInvalid` |
 | K60, J43, LIMITS-4 | `apply` and a handover ignore `--timeout` | Fixed | `test_update_waits_for_a_slow_switch_until_the_timeout`, `test_handover_waits_for_a_successor_whose_check_is_slow` |
-| SCALE-1 | `restart` takes 20 to 90 s on `large` | Fixed, not rerun | `CheckOfAllRacksCostsAFewSearches`. A second cause was removed without a measurement ([entry](bugs/path-check-searches-for-each-rack.md)) |
+| SCALE-1 | `restart` takes 20 to 90 s on `large` | Fixed, not rerun | `CheckOfAllRacksCostsAFewSearches`. At 1,024 racks it takes 0.7 s of CPU time against 2.0 in 0.5.0, and 26 to 28 s in all (one run) ([entry](bugs/path-check-searches-for-each-rack.md)) |
 | Lead | `apply` cannot replace a machine while another runs no batch | Open | That machine is outside the operating range. Not attempted |
 | K61 | Each machine's `run` reads all flows | Open | Not attempted |
 | LIMITS-3 | Under a CPU quota, heartbeats stop delivery | Partly fixed | `HeartbeatBudgetTest`. Delivery still pauses for 10 to 16 s, and a starved switch loses its links: `SwitchWithSuspendedHeartbeatsKeepsItsLinksUp`; [the options](control-budget.md) |
+| Review | Suspended heartbeats take links down beside busy loops, and inherit a ToR's low weight | Partly fixed | `RealTimeThreadOutlastsTheCreditOfItsBatches`, `test_low_weight_of_a_packed_tor_spares_its_heartbeats`. Without `SCHED_FIFO`, more links go down than in 0.5.0 ([entry](bugs/suspended-heartbeats-take-links-down.md)) |
 | LIMITS-5 | Hundreds of ToRs on a core starve their aggregation switches | Fixed | `SwitchWithHundredsOfLinksOutweighsDozensOfItsTors`, `test_packets_wait_for_stopped_transit_switches` |
 | MACHINES-6, MACHINES-7 | Heartbeats or probes keep a slow underlay full | Fixed | `HeartbeatsToADeadMachineLeaveTheUnderlayToTheSurvivors`, `ProbesLetAFullQueueDrainOnceTheUnderlayHasRoom` |
 | K42 | Probes alone exceed the underlay | Open | [Six variants were tried](control-budget.md#the-underlay); the one that delivers breaks failover. `SaturatedUnderlayCarriesDataBesideTheProbes` |
 | J41, J34, K52 | A saturated, policed or deeply queued underlay takes links down, or causes resends and gaps | Open | Not attempted. The first has `UnderlayThatCarriesAnEighthOfTheLoadKeepsItsLinksUp` |
 | Campaign | A slow switch's heartbeats fill a shallow queue | Open | One reordering of the sends changed nothing ([entry](bugs/heartbeats-fill-shallow-queue.md)) |
 | PORTS-3 | A client that reconnects often stops its ToR | Fixed | `BatchWaitsForOneAcceptingProcessAtMost` |
-| PORTS-6 | On a device that existed before, one slow destination stops all flows and classes | Open | New in 0.6.0: the device has one queue, which is now paused instead of dropped from |
+| PORTS-6 | On a device that existed before, one slow destination stops all flows and classes | Open | New in 0.6.0: the device has one queue, which is now paused instead of dropped from. `test_slow_destination_stops_no_other_flow_of_a_device_that_existed_before` |
 | CHECK-EXPIRY-5, CHECK-EXPIRY-8 | A new flow waits 12 H behind a full port | Partly fixed | For a silent rack: `NewFlowDoesNotWaitForASilentRack`. Open for a connected host that does not read: [a rule must delay this flow or drop a lone one's packets](space-behind-a-paused-port.md#problem) (not checked). `NewFlowDoesNotWaitForAStalledHost` |
 | CHECK-EXPIRY-6, CHECK-EXPIRY-7, CHECK-EXPIRY-9 | A running flow waits 12 H beside two silent hosts or after a restart, and so does `netns delete` | Fixed | `SparseFlowGoesOnBesideSeveralStalledHosts`, `OtherFlowGoesOnAfterARestartWithAFullPort`, `test_namespace_with_packets_for_a_stalled_destination_is_deleted` |
 | CHECK-EXPIRY | A source ToR that restarts every 4 H never gives a paused rack up | Open | Not attempted |
@@ -180,8 +182,8 @@ Of 219 rows, 111 are fixed, 26 partly fixed, 63 open, 9 impossible and 10 no bug
 | J25 | A short H fills the hold buffer during an ARP retry | Fixed | `TakesTheLineRateDuringTheArpRetryOfAnUnreachableMachine` |
 | K54 | Packets are given up later than H | Not a bug | The manual now promises only that they wait at least that long |
 | K43, K90 | A returning rack's backlog delays other racks at 95% load, or stays in a lower class | Open | Not attempted. `BacklogThatOutlastsItsLowerClassDelaysNoUnaffectedFlow` |
-| CORE-8 | A backlog delays healthy flows of the class in which it drains | Fixed | At the ingress ToR: `TrainingBacklogDelaysNoDefaultFlowToAnotherRack` |
-| CHECK-FINAL-3 | A backlog beside bulk traffic grows instead of draining | Open | New in 0.6.0, by the fix of CORE-8. Not attempted |
+| CORE-8 | A backlog delays healthy flows of the class in which it drains | Open | Letting it yield caused the next row, and was undone. `TrainingBacklogDelaysNoDefaultFlowToAnotherRack` ([entry](bugs/backlog-delays-its-new-class.md)) |
+| CHECK-FINAL-3 | A backlog beside bulk traffic grows instead of draining | Fixed, not rerun | By undoing that fix; it has no test |
 | K44 | An outage's backlog drains at 3% | Open | Not attempted. `IncastBacklogReturnsToItsSizeBesideAnUncongestedFlow` |
 | CORE2-5, CHECK-FINAL-2 | After a wipe, control packets wait behind a bulk queue, or beside training traffic | Fixed | `TakeoverQueueTest` |
 | CORE2-8 | Bulk copies in a remote queue stop control packets | Fixed | `UnreportedCopiesOfOneClassDelayNoOtherClass` |
