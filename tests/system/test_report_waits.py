@@ -127,8 +127,8 @@ def test_retransmission_names_the_link_that_took_the_copy(tmp_path: Path) -> Non
         "links: [t0:a, t0:b, t1:a, t1:b]\nsettings: {probe_period: 20ms}\n")
     flows = [f"f{index},{0.1 + index / 500},0,1,1000" for index in range(20)]
     run = read_run(simulate(tmp_path / "run", flows, ["0.099,kill,a,"], topology=topology))
-    assert re.fullmatch(r"kill a at 0.099 s; (its completion notice: )?copies were lost on t.:a",
-                        run["longest_flows"][0]["detail"])
+    assert re.fullmatch(r"kill a at 0.099 s; (its completion notice: )?copies were lost on t.:a"
+                        r"( \(\d+% of these waits\))?", run["longest_flows"][0]["detail"])
 
 
 def test_run_shorter_than_a_probe_period_names_a_dead_switch(tmp_path: Path) -> None:
