@@ -284,8 +284,9 @@ def test_packet_that_was_sent_to_an_unreachable_tor_follows_its_prefix(machines:
     hosts = [{"host": 0, "prefixes": ["10.1.0.0/16"]}]
     fabric = start_graph(machines[0], **THREE_RACKS, hosts=hosts)
     sender, owner = fabric.connect_host(1), fabric.connect_host(2)
+    pids = {row["name"]: row["pid"] for row in fabric.query("status")["switches"]}
     # A running ToR would return the packet, since its host is absent.
-    os.kill(read_pid(fabric, "tor-0"), signal.SIGSTOP)
+    os.kill(pids["tor-0"], signal.SIGSTOP)
     sender.send_udp("10.1.0.1", b"packet")
     wait_until(lambda: fabric.get_totals()["accepted"] == 1)
     fabric.run("fault", "kill", "tor-0")
