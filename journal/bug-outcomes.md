@@ -173,7 +173,7 @@ Of 221 rows, 110 are fixed, 31 partly fixed, 62 open, 8 impossible and 10 no bug
 | CHECK-EXPIRY-5, CHECK-EXPIRY-8 | A new flow waits 12 H behind a full port | Partly fixed | For a silent rack: `NewFlowDoesNotWaitForASilentRack`. Open for a connected host that does not read: [a rule must delay this flow or drop a lone one's packets](space-behind-a-paused-port.md#problem) (not checked). `NewFlowDoesNotWaitForAStalledHost` |
 | CHECK-EXPIRY-6, CHECK-EXPIRY-7, CHECK-EXPIRY-9 | A running flow waits 12 H beside two silent hosts or after a restart, and so does `netns delete` | Fixed | `SparseFlowGoesOnBesideSeveralStalledHosts`, `OtherFlowGoesOnAfterARestartWithAFullPort`, `test_namespace_with_packets_for_a_stalled_destination_is_deleted` |
 | CHECK-EXPIRY | A source ToR that restarts every 4 H never gives a paused rack up | Open | Not attempted |
-| K36 | A reconnecting client is never given up | Partly fixed | `HostThatKeepsClosingWithUnreadFramesStopsNoOtherFlow`. Open, by reading, if each connection's first packet is a run ([entry](bugs/close-hides-reads.md)) |
+| K36 | A reconnecting client is never given up | Partly fixed | `HostThatKeepsClosingWithUnreadFramesStopsNoOtherFlow`. Open in about a fifth of real runs on busy cores ([entry](bugs/looping-client-is-never-given-up.md)), and by reading if each connection's first packet is a run |
 | K37 | A backlog at the memory limit stops all hosts | Fixed | `test_backlog_at_the_memory_limit_stops_no_other_host` |
 | K38 | A slow destination stops its stream connection | Impossible | [The ToR must store without a bound, drop, or stop reading](physical-limits.md#limits) (checked) |
 | K40, CORE-7 | A full hold buffer stops flows to healthy racks | Open | Not attempted. `SmallPacketsOfAWholeRackForADeadRackPauseNoPort`, `HoldBufferTakesAGigabitLinkForHoldTimeout` |

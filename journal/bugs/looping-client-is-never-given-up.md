@@ -15,3 +15,5 @@ Packets that have waited for `hold_timeout` then make room for their port's othe
 The first query of a blocked socket's fill had also counted as a read, in each new connection.
 
 The tests are `OutageBacklogTest.HostThatKeepsClosingWithUnreadFramesStopsNoOtherFlow` and `test_client_that_keeps_connecting_and_never_reads_stops_no_other_flow`.
+
+**Open again.** The second test failed once in a full run, and then passed only 93 of 120 times with 40 copies on 32 cores and a limit of 9 s. In the failures, about 515 packets had been written to the closing clients and none was given up; a passing run writes 34 to 63. So the closes still count as progress, probably since [reads became visible](close-hides-reads.md). It was not traced, and no fix was tried. The test is an expected failure that is not strict.
