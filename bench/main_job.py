@@ -25,7 +25,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections import Counter
+from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
@@ -53,7 +53,7 @@ def build_workload(case: str, options: argparse.Namespace) -> list[str]:
 
 def take_sample(groups: dict[int, str]) -> Sample:
     begin_time = time.time()
-    values: dict[str, float] = Counter()
+    values: dict[str, float] = defaultdict(float)
     names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
     for row in map(str.split, Path("/proc/stat").read_text().splitlines()):
         if row[0] in names:
