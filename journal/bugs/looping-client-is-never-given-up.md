@@ -16,4 +16,13 @@ The first query of a blocked socket's fill had also counted as a read, in each n
 
 The tests are `OutageBacklogTest.HostThatKeepsClosingWithUnreadFramesStopsNoOtherFlow` and `test_client_that_keeps_connecting_and_never_reads_stops_no_other_flow`.
 
-**Open again.** The second test failed once in a full run, and then passed only 93 of 120 times with 40 copies on 32 cores and a limit of 9 s. In the failures, about 515 packets had been written to the closing clients and none was given up; a passing run writes 34 to 63. So the closes still count as progress, probably since [reads became visible](close-hides-reads.md). It was not traced, and no fix was tried. The test is an expected failure that is not strict.
+## A packet before the answer to ARP
+
+The second test then failed in a fifth of its runs on busy cores. About 515 packets were written to the closing clients and none was given up; a passing run writes 34 to 63.
+
+- **Wrong guess:** that the closes counted as reads, since [reads became visible](close-hides-reads.md). A log in the client showed that the ToR was right: the client read one packet in each connection.
+- **Cause:** The client asks for the gateway's address, and reads one frame as the answer. If its request was already in the socket when the ToR accepted, the ToR learned its MAC address at once, and a waiting packet passed the answer. That read was progress, and the socket was filled again. If the ToR woke before the request, its own ARP request came first. So the order depended on the phase of the ToR's batches.
+- **Fix:** If packets wait at the port, a new connection always begins with the ToR's ARP request. After a close with unread packets, a client that reads nothing therefore gets no further packet, and so no run either, whose close would count as a read.
+- **Cost:** One ARP request for such a connection, which it often got before too.
+- **Tests:** `test_arp_frame_precedes_the_packets_that_wait_for_a_new_client` failed 24 of 24 times before, and passes 24 of 24. The unchanged second test passed 108 of 108 with 12 copies on 3 cores; a copy of it with a log had failed 3 of 12.
+- **Left, by reading:** A client that reads the ARP frames and no packet, and whose first packet is a run each time. Its close hides whether it read a part of the run, so that counts as progress.

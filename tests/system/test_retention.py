@@ -1,6 +1,7 @@
 """Packets outlast hold_timeout unless their destination is known to be gone."""
 
 import contextlib
+import socket
 import threading
 import time
 from collections.abc import Callable
@@ -60,8 +61,6 @@ def test_tor_delivers_its_packets_after_a_long_downtime(make_fabric: Callable[[]
     assert fabric.get_totals()["confirmed"] == fabric.get_totals()["accepted"]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="depending on timing, each close counts as a read")
 def test_client_that_keeps_connecting_and_never_reads_stops_no_other_flow(
         make_fabric: Callable[[], Fabric]) -> None:
     fabric = start_graph(make_fabric(), switches={"tor-0": 2, "tor-1": 1}, links=["tor-0:tor-1"],
@@ -86,6 +85,26 @@ def test_client_that_keeps_connecting_and_never_reads_stops_no_other_flow(
     threading.Thread(target=send_frames, daemon=True).start()
     wait_until(is_given_up)
     assert [bystander.receive_udp() for _ in PAYLOADS] == PAYLOADS
+
+
+def test_arp_frame_precedes_the_packets_that_wait_for_a_new_client(
+        make_fabric: Callable[[], Fabric]) -> None:
+    fabric = start_graph(make_fabric(), switches={"tor-0": 1, "tor-1": 1}, links=["tor-0:tor-1"],
+                         settings={"hold_timeout": "60s", "hold_buffer": "4000"})
+    sender, old_client = fabric.connect_host(0), fabric.connect_host(1)
+    for _ in range(200):
+        sender.send_udp(old_client.ip, bytes(1400))
+    wait_until(lambda: fabric.query("stats")["hosts"][1]["blocked_writes"])
+    # The batch that accepts the connection also finds the client's MAC address.
+    fabric.run("fault", "pause", "tor-1")
+    old_client.close()
+    with socket.socket(socket.AF_UNIX) as client:
+        client.settimeout(30)
+        client.connect(old_client.host["socket"])
+        frame = old_client.build_udp_frame(sender.ip, b"")
+        client.sendall(len(frame).to_bytes(4, "big") + frame)
+        fabric.run("fault", "resume", "tor-1")
+        assert client.recv(18)[16:] == b"\x08\x06"
 
 
 def test_client_that_reads_a_little_in_each_connection_is_not_given_up(

@@ -89,6 +89,9 @@ void HostPort::SetConnected(bool is_connected) {
     next_advertisement_time_ = context_.now + Ipv6Gateway::kFirstAdvertisementDelay;
     history_.RecordConnection();
     neighbor_.DivideResolutionTimeout(history_.GetResolutionDivisor());
+    // The request precedes the waiting packets even if this batch shows the client's address. A
+    // client that reads nothing, or only the answer to its own request, then reads no packet.
+    if (!is_coalescing_ && HasPackets()) RequestNeighborIfDue();
   }
   egress_.SetHostConnected(index_, is_connected);
   egress_.SetHostBlocked(index_, false);
