@@ -20,14 +20,6 @@ foreach(module ${modules})
 endforeach()
 target_compile_options(suvi_daemon PRIVATE -fno-plt)
 
-# Equal code addresses in all switches save 3% of the reference swing's CPU time; see
-# journal/process-layout.md. It is off because a switch parses hosts' frames, often as root, and
-# its code would have no ASLR. Turn it on if all hosts and the underlay are trusted.
-option(SUVI_FIXED_ADDRESSES "Link suvi-switch without position independence" OFF)
-if(SUVI_FIXED_ADDRESSES)
-  target_link_options(suvi-switch PRIVATE -no-pie)
-endif()
-
 # It saves 4% of the reference swing's CPU time. The Debian package turns it off, so that it gets
 # the system's security updates and contains no LGPL code.
 option(SUVI_STATIC_SWITCH "Link suvi-switch statically" ON)
@@ -44,8 +36,12 @@ if(SUVI_STATIC_SWITCH)
   target_sources(suvi-switch PRIVATE $<TARGET_OBJECTS:static_fmt>)
   target_link_libraries(suvi-switch PRIVATE "$<LINK_GROUP:RESCAN,${archives},${libraries}>")
   # GNU ld warns about getpwnam, which libgpg-error calls only to expand "~" in a file name.
-  target_link_options(suvi-switch PRIVATE
-    $<IF:$<BOOL:${SUVI_FIXED_ADDRESSES}>,-static,-static-pie> -Wl,--gc-sections)
+  target_link_options(suvi-switch PRIVATE -static-pie -Wl,--gc-sections)
+  if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+    set_source_files_properties(code_address.cc PROPERTIES
+      COMPILE_OPTIONS "-fno-builtin;-fno-stack-protector;-fno-lto")
+    target_link_options(suvi-switch PRIVATE -Wl,--entry=StartAtCodeAddress)
+  endif()
 else()
   target_link_libraries(suvi-switch PRIVATE suvi_daemon)
 endif()

@@ -8,9 +8,11 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <random>
 
 #include "base/errors.h"
 #include "daemon/batch_priority.h"
+#include "daemon/code_address.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/io/file_tail.h"
 #include "management/launch/switch_program.h"
@@ -50,6 +52,11 @@ void ResetSignals() {
   sigset_t no_signals;
   sigemptyset(&no_signals);
   pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
+}
+
+std::string DrawCodeAddressSetting() {
+  std::random_device device;
+  return kCodeAddressSeedPrefix + std::to_string(std::uniform_int_distribution<uint64_t>()(device));
 }
 
 // Returns only on failure, with the name of the operation that failed.
@@ -125,7 +132,11 @@ void SwitchProcess::SpawnProgram(const std::filesystem::path& program,
   const int base_nice = getpriority(PRIO_PROCESS, 0);
   const std::string nice_setting =
       std::string(kBatchNiceVariable) + "=" + std::to_string(base_nice + options.nice_increment);
-  std::vector<const char*> environment;
+  static const std::string kSharedAddressSetting = DrawCodeAddressSetting();
+  // A switch that has died gets an address of its own, so that no crash tells about the next one.
+  const std::string address_setting =
+      is_successor || ReadOwnerPid() == 0 ? kSharedAddressSetting : DrawCodeAddressSetting();
+  std::vector environment = {address_setting.c_str()};
   if (options.nice_increment > kMaxStartNiceIncrement) environment.push_back(nice_setting.c_str());
   for (char** setting = environ; *setting != nullptr; ++setting) environment.push_back(*setting);
   environment.push_back(nullptr);
