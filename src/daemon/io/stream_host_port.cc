@@ -583,7 +583,9 @@ size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
     frame_count += count;
   }
   if (frame_count > 0) {
-    connections_.back().unread_packets.RecordWrite(frames.first(frame_count), written_size);
+    const size_t packet_size =
+        connections_.back().unread_packets.RecordWrite(frames.first(frame_count), written_size);
+    if (is_peer_visible_ && packet_size > 0) unread_size_ = unread_size_.value_or(0) + packet_size;
   }
   StoreUnreadCount();
   if (std::exchange(is_reset_, false)) CountUnreadPackets(connections_.back());
@@ -606,7 +608,10 @@ bool StreamHostPort::PollReadProgress(TimePoint now) {
   if (!is_connected_ || !is_output_blocked_ || now < next_progress_time_) return false;
   next_progress_time_ = now + progress_interval_;
   const std::optional<uint32_t> unread_size = QueryUnreadSize();
-  return unread_size && std::exchange(unread_size_, unread_size) != unread_size;
+  if (!unread_size) return false;
+  const std::optional<uint64_t> expected_size = std::exchange(unread_size_, unread_size);
+  return is_peer_visible_ && expected_size ? unread_size < expected_size
+                                           : unread_size != expected_size;
 }
 
 bool StreamHostPort::WriteAtomically(std::span<const iovec> pieces, size_t size,

@@ -201,7 +201,9 @@ class StreamHostPort final : public HostPortIo {
   // Of the latest PollReadProgress.
   TimePoint poll_time_;
   TimePoint next_progress_time_;
-  std::optional<uint32_t> unread_size_;
+  // What QueryUnreadSize last returned. For a visible peer it also counts the IP packets written
+  // since, so that a new connection needs no query until it stays blocked.
+  std::optional<uint64_t> unread_size_;
   TimePoint next_unread_check_time_;
   // From PreparePoll to BeginBatch; see UnreadPacketLog::SampleSocket.
   std::optional<uint32_t> unread_sample_;

@@ -25,11 +25,18 @@ UnreadPacketLog::UnreadPacketLog(uint64_t inherited_count) : packet_count_(inher
   if (inherited_count > 0) writes_.push_back({0, inherited_count});
 }
 
-void UnreadPacketLog::RecordWrite(std::span<const iovec> frames, size_t written_size) {
-  const size_t other_count = frames.size() - std::ranges::count_if(frames, HasIpPacket);
+size_t UnreadPacketLog::RecordWrite(std::span<const iovec> frames, size_t written_size) {
+  size_t other_count = 0;
+  size_t other_size = 0;
+  for (const iovec& frame : frames) {
+    if (HasIpPacket(frame)) continue;
+    ++other_count;
+    other_size += frame.iov_len;
+  }
   writes_.push_back({written_size + kMinWriteOverhead, CountPrefixedPackets(frames) - other_count});
   memory_size_ += writes_.back().memory_size;
   packet_count_ += writes_.back().packet_count;
+  return written_size - other_size;
 }
 
 void UnreadPacketLog::RemoveReadWrites(const FileDescriptor& socket) {

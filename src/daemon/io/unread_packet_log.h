@@ -22,8 +22,9 @@ class UnreadPacketLog {
   [[nodiscard]] uint64_t packet_count() const { return packet_count_; }
   // Also counts frames without an IP packet.
   [[nodiscard]] bool empty() const { return writes_.empty(); }
-  // `frames`, each behind its length, were completed by a write of `written_size` bytes.
-  void RecordWrite(std::span<const iovec> frames, size_t written_size);
+  // `frames`, each behind its length, were completed by a write of `written_size` bytes. Returns
+  // how many of those are in frames with IP packets.
+  size_t RecordWrite(std::span<const iovec> frames, size_t written_size);
   // Forgets the writes that the peer of `socket` has certainly read.
   void RemoveReadWrites(const FileDescriptor& socket);
   // The same in two steps, between which a poll of the socket must show no POLLERR: a peer that

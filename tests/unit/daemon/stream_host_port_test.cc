@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <sys/un.h>
 
 #include <fstream>
@@ -383,6 +384,27 @@ TEST_F(StreamHostPortTest, SeesReadsSeveralTimesInAShortHoldTimeout) {
     ASSERT_EQ(recv(client.get(), frame.data(), frame.size(), 0), frame.size());
     EXPECT_TRUE(port.PollReadProgress(now += kHoldTimeout / 4));
   }
+}
+
+// A query needs a descriptor, and makes the kernel walk all Unix sockets of the namespace.
+TEST_F(StreamHostPortTest, FirstBlockedWriteNeedsNoQuery) {
+  const FileDescriptor client = ConnectClient(path);
+  BeginBatch(false);
+  const Frame packet = BuildPrefixedPacketRun(0, 1);
+  std::vector<std::string> frames(1000, std::string(packet.begin(), packet.end()));
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit no_descriptors{0, limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &no_descriptors), 0);
+  const size_t written_count = WriteFrames(frames);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  ASSERT_LT(written_count, frames.size());
+
+  TimePoint now;
+  EXPECT_FALSE(port.PollReadProgress(now += kHoldTimeout));
+  ASSERT_EQ(recv(client.get(), frames[0].data(), 1, 0), 1);
+  EXPECT_TRUE(port.PollReadProgress(now += kHoldTimeout));
+  EXPECT_FALSE(port.PollReadProgress(now += kHoldTimeout));
 }
 
 TEST_F(StreamHostPortTest, KeepsOrderAcrossMoreReconnectionsThanItAcceptsAtOnce) {
