@@ -35,6 +35,9 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
            output_.IsNeighborGone(port);
   }
   void ScheduleRecord(PortIndex port, Packet& packet) override;
+  void ScheduleAck(PortIndex port, MutableBytes record, TimePoint ready_time) override {
+    timing_.ScheduleAck(port, record, ready_time);
+  }
   void HoldRecord(PortIndex port, Bytes record, TimePoint ready_time) override;
   void ObserveRecord(PortIndex port, bool is_outgoing, Bytes record) override;
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;

@@ -94,17 +94,20 @@ void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
     ready_time = std::max(ready_time, passes_records ? times.front() : link.schedule.end_time());
   TimePoint finish_time = link.schedule.Reserve(ready_time, duration);
   link.scheduled_size += packet.output_size;
-  // The reservation of a record that has priority only delays later ones.
-  if (type == RecordType::kAck) {
-    finish_time = ready_time + std::chrono::ceil<Duration>(duration);
-  } else {
-    if (passes_records && !config_.is_driver_ideal) {
-      finish_time = std::min(finish_time, PassLowerPriorities(times, ready_time, duration));
-    }
-    for (TimePoint& time : times) time = std::max(time, finish_time);
+  if (passes_records && !config_.is_driver_ideal) {
+    finish_time = std::min(finish_time, PassLowerPriorities(times, ready_time, duration));
   }
+  for (TimePoint& time : times) time = std::max(time, finish_time);
   if (type == RecordType::kData) link.shaper.MarkInUse();
   WriteWireStamp(packet.output(), finish_time - now_);
+}
+
+void WireTiming::ScheduleAck(PortIndex port, MutableBytes record, TimePoint ready_time) {
+  LinkOutput& link = links_[port];
+  const ExactDuration duration = link.rate.GetExactTransferTime(static_cast<double>(record.size()));
+  link.schedule.Reserve(ready_time, duration);
+  link.scheduled_size += record.size();
+  WriteWireStamp(record, ready_time + std::chrono::ceil<Duration>(duration) - now_);
 }
 
 void WireTiming::RecordLinkOutput(PortIndex port, size_t byte_count) {

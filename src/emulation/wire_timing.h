@@ -38,8 +38,10 @@ class WireTiming {
     return Rate::FromBitsPerSecond(state_.GetWireControl(port).rate_bps.Get());
   }
   [[nodiscard]] double GetLinkBudget(PortIndex port) const { return links_[port].shaper.budget(); }
-  // Reserves wire time for the routed record in `packet`, and writes its wire stamp.
+  // Reserves wire time for the data record or request in `packet`, and writes its wire stamp.
   void ScheduleRecord(PortIndex port, Packet& packet);
+  // The same for an acknowledgment. It has priority, so its reservation only delays later records.
+  void ScheduleAck(PortIndex port, MutableBytes record, TimePoint ready_time);
   // `byte_count` includes the data records and requests, and what lies around them.
   void RecordLinkOutput(PortIndex port, size_t byte_count);
 

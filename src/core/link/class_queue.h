@@ -63,8 +63,6 @@ class ClassQueue {
   // Calls `visit` for the records in about the order of PopFront, and does what it returns.
   // `removed` takes those of kRemove.
   void Scan(Visitor visit, PacketQueue* removed = nullptr);
-  // The same for a plain list. Returns false after kStop.
-  static bool ScanList(PacketQueue& list, Visitor visit, PacketQueue* removed = nullptr);
 
  private:
   struct FairOrder;
@@ -78,6 +76,8 @@ class ClassQueue {
     return !sparse_.empty() && (others_.empty() || passing_count_ < kSparseWeight ||
                                 sparse_.front()->queue_time <= others_.front()->queue_time);
   }
+  // As Scan. Returns false after kStop.
+  static bool ScanList(PacketQueue& list, Visitor visit, PacketQueue* removed);
   [[nodiscard]] const Packet& GetFirstOrdered() const;
   Departure PopFirstOrdered();
   void UpdateOrderedCount();

@@ -14,7 +14,7 @@ class DatagramWriter {
   DatagramWriter(SwitchContext& context, LinkPorts& ports);
 
   // `datagram_size` is the largest that the link carries, with its header. `is_deferrable` holds
-  // until the first AddPacket.
+  // until the first AddPacket or AddAck.
   void Begin(PortIndex port, uint64_t next_sequence, size_t datagram_size,
              DatagramProtector& protector, bool is_deferrable = false);
   // Each datagram is sent `count` times, at most kRepeatStride, until the next Begin. Call it
@@ -34,6 +34,12 @@ class DatagramWriter {
     ports_.ScheduleRecord(port_, *packet);
     AddRecord(packet->output());
     gathered_packets_.PushBack(packet);
+  }
+  // As AddRecord.
+  void AddAck(MutableBytes record, TimePoint ready_time) {
+    is_deferrable_ = false;
+    ports_.ScheduleAck(port_, record, ready_time);
+    AddRecord(record);
   }
   void Finish();
 

@@ -34,8 +34,10 @@ class LinkPorts {
   // Whether the link is known to have no far end: it is cut, or the neighbor's process is gone. A
   // slow neighbor or underlay never gives true. It may take system calls, and decides no route.
   [[nodiscard]] virtual bool IsLinkClosed(PortIndex /*port*/) { return false; }
-  // Writes the wire stamp of each routed record, before SendDatagrams carries it.
+  // These write the wire stamp of each routed record, before SendDatagrams carries it. The first is
+  // for data records and requests.
   virtual void ScheduleRecord(PortIndex /*port*/, Packet& /*packet*/) {}
+  virtual void ScheduleAck(PortIndex /*port*/, MutableBytes /*record*/, TimePoint /*ready_time*/) {}
   // A received record with a later ready time is still on its wire, and goes to HoldRecord.
   [[nodiscard]] TimePoint hold_time() const { return hold_time_; }
   // The wire copies the record, and later passes it to SwitchCore::RouteRecord.

@@ -86,6 +86,12 @@ inline size_t LinkQueue::CountSlots(const Packet& packet) const {
 
 void LinkQueue::Push(Packet* packet, TimePoint queue_time) {
   const RoutedRecord record(packet->output());
+  if (record.type() == RecordType::kAck) {
+    PushAck(record, packet->ready_time, [&](uint8_t* buffer) {
+      return std::ranges::copy(record.bytes(), buffer).out - buffer;
+    });
+    return context_.pool.Release(packet);
+  }
   if (!record.is_data()) {
     if (control_count_ >= context_.limits.ack_buffer) return Discard(packet);
     ++control_count_;
@@ -96,7 +102,6 @@ void LinkQueue::Push(Packet* packet, TimePoint queue_time) {
   packet->queue_time = queue_time;
   packet->route_version = route_version_;
   byte_count_ += packet->output_size;
-  if (record.type() == RecordType::kAck) return acks_.PushBack(packet);
 
   Class& queue = classes_[record.scheduling_class()];
   waiting_ |= GetClassBit(record.scheduling_class());
@@ -114,15 +119,23 @@ void LinkQueue::Push(Packet* packet, TimePoint queue_time) {
   }
 }
 
-inline Packet* LinkQueue::Release(Packet* packet) {
-  const RoutedRecord record(packet->output());
-  if (packet->route_version != route_version_ && unchecked_count_ > 0) --unchecked_count_;
-  byte_count_ -= packet->output_size;
-  --(record.is_data() ? data_count_ : control_count_);
+inline void LinkQueue::ReleaseBytes(size_t size, uint16_t route_version) {
+  byte_count_ -= size;
+  if (unchecked_count_ == 0) return;
+  if (route_version != route_version_) --unchecked_count_;
   // `route_version_` wraps around, so a record can have been missed above.
   if (byte_count_ == 0) unchecked_count_ = 0;
-  if (record.type() == RecordType::kAck) return packet;
+}
 
+inline void LinkQueue::ReleaseAck(const AckQueue::Entry& entry) {
+  ReleaseBytes(entry.record.size(), entry.header.route_version);
+  --control_count_;
+}
+
+inline Packet* LinkQueue::Release(Packet* packet) {
+  const RoutedRecord record(packet->output());
+  ReleaseBytes(packet->output_size, packet->route_version);
+  --(record.is_data() ? data_count_ : control_count_);
   Class& queue = classes_[record.scheduling_class()];
   queue.byte_count -= packet->output_size;
   if (queue.byte_count == 0) waiting_ &= ~GetClassBit(record.scheduling_class());
@@ -196,49 +209,65 @@ inline Duration LinkQueue::MarkStall(Packet& packet) const {
   return std::ranges::upper_bound(stalls_, packet.queue_time, {}, &Stall::end_time)->duration;
 }
 
-void LinkQueue::ExtractIf(double budget, absl::FunctionRef<bool(Packet&)> predicate,
+void LinkQueue::ExtractIf(double budget, absl::FunctionRef<bool(RoutedRecord)> predicate,
                           PacketQueue& extracted) {
   double kept_size = 0;
   size_t kept_count = 0;
-  const auto check = [&](Packet& packet) {
+  const auto check = [&](Bytes record, uint16_t& route_version) {
     if (unchecked_count_ == 0 || (kept_size >= budget && kept_count >= kMinCheckedCount)) {
       return Action::kStop;
     }
-    if (packet.route_version != route_version_) {
-      if (predicate(packet)) {
-        if (RoutedRecord(packet.output()).type() != RecordType::kAck) MarkStall(packet);
-        Release(&packet);
-        return Action::kRemove;
-      }
-      packet.route_version = route_version_;
+    if (route_version != route_version_) {
+      if (predicate(RoutedRecord(record))) return Action::kRemove;
+      route_version = route_version_;
       --unchecked_count_;
     }
-    kept_size += packet.output_size;
+    kept_size += static_cast<double>(record.size());
     ++kept_count;
     return Action::kKeep;
   };
-  ClassQueue::ScanList(acks_, check, &extracted);
+  acks_.Scan([&](AckQueue::Entry& entry) {
+    const Action action = check(entry.record, entry.header.route_version);
+    if (action != Action::kRemove) return action;
+    ReleaseAck(entry);
+    Packet* packet = context_.pool.CopyRecord(entry.record);
+    packet->ready_time = packet->queue_time = entry.header.ready_time;
+    packet->hop.port = port_;
+    extracted.PushBack(packet);
+    return action;
+  });
+  const auto check_packet = [&](Packet& packet) {
+    const Action action = check(packet.output(), packet.route_version);
+    if (action == Action::kRemove) MarkStall(*Release(&packet));
+    return action;
+  };
   ForEachWaitingClass([&](TrafficClass index) {
     kept_size = 0;
     kept_count = 0;
     // WriteData must find the same order.
     if (static_cast<double>(byte_count_) > budget) OrderFairly(index);
-    classes_[index].records.Scan(check, &extracted);
+    classes_[index].records.Scan(check_packet, &extracted);
   });
 }
 
 void LinkQueue::CopyControlRecords(double budget, DatagramWriter& writer) {
-  const auto copy = [&](const Packet& packet) {
-    if (IsData(packet) || !HasBudget(budget, writer)) return Action::kStop;
-    writer.AddRecord(packet.output());
+  const auto copy = [&](Bytes record) {
+    if (RoutedRecord(record).is_data() || !HasBudget(budget, writer)) return Action::kStop;
+    writer.AddRecord(record);
     return Action::kKeep;
   };
-  ClassQueue::ScanList(acks_, copy);
-  ForEachWaitingClass([&](TrafficClass index) { classes_[index].records.Scan(copy); });
+  acks_.Scan([&](const AckQueue::Entry& entry) { return copy(entry.record); });
+  ForEachWaitingClass([&](TrafficClass index) {
+    classes_[index].records.Scan([&](const Packet& packet) { return copy(packet.output()); });
+  });
 }
 
 void LinkQueue::WriteAcks(double budget, DatagramWriter& writer) {
-  while (!acks_.empty() && HasBudget(budget, writer)) writer.AddPacket(Release(acks_.PopFront()));
+  while (!acks_.empty() && HasBudget(budget, writer)) {
+    const AckQueue::Entry entry = acks_.PopFront();
+    ReleaseAck(entry);
+    writer.AddAck(entry.record, entry.header.ready_time);
+  }
 }
 
 bool LinkQueue::WriteData(double budget, Rate rate, DatagramWriter& writer) {
@@ -330,11 +359,16 @@ inline bool LinkQueue::IsStandingQueue(Class& queue, Duration wait, double relat
   return context_.now >= queue.discard_time;
 }
 
-void LinkQueue::Discard(Packet* packet) {
+void LinkQueue::CountDiscard(RoutedRecord record, size_t packet_count) {
   counters_.queue_full_packets.Add();
-  counters_.classes[RoutedRecord(packet->output()).scheduling_class()].queue_full_packets.Add();
+  counters_.classes[record.scheduling_class()].queue_full_packets.Add();
+  context_.counters.discarded[DiscardReason::kQueueFull].Add(packet_count);
+}
+
+void LinkQueue::Discard(Packet* packet) {
+  CountDiscard(RoutedRecord(packet->output()), packet->packet_count);
   context_.waits.ReportDiscard(*packet, context_.now);
-  context_.Discard(packet, DiscardReason::kQueueFull);
+  context_.pool.Release(packet);
 }
 
 }  // namespace suvi

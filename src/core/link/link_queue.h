@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/link/ack_queue.h"
 #include "core/link/class_queue.h"
 #include "core/link/datagram_writer.h"
 
@@ -51,6 +52,16 @@ class LinkQueue {
   // Takes the packet. If the queue is full, it discards that or another one.
   void Push(Packet* packet) { Push(packet, context_.now); }
   void Push(Packet* packet, TimePoint queue_time);
+  // For an acknowledgment without a Packet; see AckQueue::PushBack.
+  template <typename Writer>
+  void PushAck(RoutedRecord record, TimePoint ready_time, Writer write_record) {
+    if (control_count_ >= context_.limits.ack_buffer) return CountDiscard(record);
+    ++control_count_;
+    byte_count_ += acks_.PushBack({ready_time, route_version_},
+                                  record.bytes().size() + kMaxAddedSize, write_record);
+  }
+
+  void LoadAckBuffer() const { acks_.LoadBuffer(); }
 
   // The switch's own stall is no sign of congestion. But a record that waits through a second one
   // is in a queue that the switch is too slow to drain.
@@ -65,7 +76,8 @@ class LinkQueue {
   // Moves the unchecked packets for which `predicate` holds to `extracted`. In each class, it stops
   // once those that it keeps fill `budget` bytes, so its work follows what is moved or sent, not
   // the backlog.
-  void ExtractIf(double budget, absl::FunctionRef<bool(Packet&)> predicate, PacketQueue& extracted);
+  void ExtractIf(double budget, absl::FunctionRef<bool(RoutedRecord)> predicate,
+                 PacketQueue& extracted);
 
   // Writes the acknowledgments, and the requests before each class's first data record, and keeps
   // them.
@@ -109,11 +121,14 @@ class LinkQueue {
   [[nodiscard]] TrafficClass FindVictimClass(TrafficClass arriving_class) const;
   // Discards other records until `arrival` fits. Returns false if that has to give way instead.
   [[gnu::noinline]] bool MakeRoom(const Packet& arrival);
-  // Updates the counts for a packet that has left its list, and returns it.
+  // These update the counts for a record that has left its list. The second returns `packet`.
+  void ReleaseBytes(size_t size, uint16_t route_version);
   Packet* Release(Packet* packet);
+  void ReleaseAck(const AckQueue::Entry& entry);
   // Flags a record that has waited in a stall, and returns the duration of its first one.
   Duration MarkStall(Packet& packet) const;
   bool IsStandingQueue(Class& queue, Duration wait, double relative_length) const;
+  [[gnu::noinline]] void CountDiscard(RoutedRecord record, size_t packet_count = 1);
   [[gnu::noinline]] void Discard(Packet* packet);
 
   SwitchContext& context_;
@@ -133,7 +148,7 @@ class LinkQueue {
   uint32_t data_count_ = 0;
   uint32_t control_count_ = 0;
   size_t slot_count_ = 0;
-  PacketQueue acks_;
+  AckQueue acks_;
   // The latest ones since the classes were last empty.
   std::vector<Stall> stalls_;
   ClassScheduler scheduler_;

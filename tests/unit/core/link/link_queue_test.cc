@@ -31,7 +31,13 @@ class LinkQueueTest : public testing::Test, public TestContext, public LinkPorts
   [[nodiscard]] PortStatus GetPortStatus(PortIndex /*port*/) const override { return {rate_}; }
   void SendDatagrams(PortIndex /*port*/, const DatagramBatch& /*batch*/) override {}
   void ScheduleRecord(PortIndex /*port*/, Packet& packet) override {
-    const RoutedRecord record(packet.output());
+    RecordSend(RoutedRecord(packet.output()));
+  }
+  void ScheduleAck(PortIndex /*port*/, MutableBytes record, TimePoint ready_time) override {
+    RecordSend(RoutedRecord(record));
+    ack_ready_times_.push_back(ready_time);
+  }
+  void RecordSend(RoutedRecord record) {
     sent_.push_back({record.type(), record.queue_delay(), record.scheduling_class(),
                      record.source_rack(), record.is_sparse(), (record.flags() & kStallFlag) != 0});
   }
@@ -72,6 +78,7 @@ class LinkQueueTest : public testing::Test, public TestContext, public LinkPorts
   const Duration timeout_ = limits_.queue_timeout;
   const Rate rate_ = context.config.ports[0].rate;
   std::vector<SentRecord> sent_;
+  std::vector<TimePoint> ack_ready_times_;
   DatagramProtector protector_{Protection::kToken, 0};
   DatagramWriter writer_{context, *this};
   LinkQueue queue_{context, 0};
@@ -86,6 +93,54 @@ TEST_F(LinkQueueTest, AcknowledgmentPassesDataButARequestDoesNot) {
   EXPECT_EQ(sent_[0].type, RecordType::kAck);
   EXPECT_EQ(sent_[1].type, RecordType::kData);
   EXPECT_EQ(queue_.byte_count(), 0);
+}
+
+TEST_F(LinkQueueTest, AcknowledgmentsKeepOrderAndReadyTimesWhileOthersAreExtracted) {
+  std::vector<RackId> expected_racks;
+  std::vector<TimePoint> expected_times;
+  PacketQueue extracted;
+  for (RackId rack = 1; rack <= 300; ++rack) {
+    const TimePoint ready_time = context.now + Duration(rack);
+    context.pool.SetReadyTime(ready_time);
+    Push(1, {.rack = rack}, RecordType::kAck);
+    if (rack % 3 != 0) {
+      expected_racks.push_back(rack);
+      expected_times.push_back(ready_time);
+    }
+    if (rack % 10 != 0) continue;
+    queue_.RequireCheck();
+    queue_.ExtractIf(
+        1e9, [](RoutedRecord record) { return record.source_rack() % 3 == 0; }, extracted);
+    EXPECT_FALSE(queue_.has_unchecked_records());
+    Transmit(4);
+  }
+  Transmit(300);
+  EXPECT_EQ(queue_.packet_count() + queue_.byte_count(), 0);
+  EXPECT_TRUE(std::ranges::equal(sent_, expected_racks, {}, &SentRecord::source_rack));
+  EXPECT_EQ(ack_ready_times_, expected_times);
+  ASSERT_EQ(extracted.size(), 100);
+  extracted.ForEach([&, rack = 0](const Packet& packet) mutable {
+    rack += 3;
+    EXPECT_EQ(RoutedRecord(packet.output()).source_rack(), rack);
+    EXPECT_EQ(packet.ready_time, context.now + Duration(rack));
+  });
+}
+
+TEST_F(LinkQueueTest, AcknowledgmentsAreBoundedAndCheckedOnlyAsFarAsTheyAreSent) {
+  Push(limits_.ack_buffer + 2, RecordType::kAck);
+  EXPECT_EQ(GetDiscardCount(), 2);
+  queue_.RequireCheck();
+  size_t checked_count = 0;
+  PacketQueue extracted;
+  for (int call = 0; call < 2; ++call) {
+    queue_.ExtractIf(
+        200 * kRecordSize, [&](RoutedRecord) { return ++checked_count == 0; }, extracted);
+    EXPECT_EQ(checked_count, 200);
+  }
+  EXPECT_TRUE(queue_.has_unchecked_records());
+  Transmit(2 * limits_.ack_buffer);
+  EXPECT_EQ(sent_.size(), limits_.ack_buffer);
+  EXPECT_FALSE(queue_.has_unchecked_records());
 }
 
 TEST_F(LinkQueueTest, OldestPacketOfAChannelPassesTheFullQueueOfALateSwitch) {
@@ -107,7 +162,7 @@ TEST_F(LinkQueueTest, OldestPacketOfAChannelPassesTheFullQueueOfALateSwitch) {
   PacketQueue extracted;
   queue_.RequireCheck();
   queue_.ExtractIf(
-      0, [](const Packet&) { return true; }, extracted);
+      0, [](RoutedRecord) { return true; }, extracted);
   extracted.ForEach([&](const Packet& packet) {
     sequences.push_back(ParseDataRecord(RoutedRecord(packet.output())).value().header.sequence);
   });
@@ -123,7 +178,7 @@ TEST_F(LinkQueueTest, FullQueueDiscardsDataButTakesARequest) {
   PacketQueue extracted;
   queue_.RequireCheck();
   queue_.ExtractIf(
-      0, [](const Packet&) { return true; }, extracted);
+      0, [](RoutedRecord) { return true; }, extracted);
   EXPECT_EQ(extracted.size(), limits_.transit_buffer + 1);
   Push(limits_.transit_buffer);
   EXPECT_EQ(GetDiscardCount(), 1);
@@ -138,7 +193,7 @@ TEST_F(LinkQueueTest, RouteChangeChecksEachRecordBeforeItIsSentAndNotTheWholeBac
     size_t checked_count = 0;
     PacketQueue extracted;
     queue_.ExtractIf(
-        kBatchSize * kRecordSize, [&](const Packet&) { return ++checked_count == 0; }, extracted);
+        kBatchSize * kRecordSize, [&](RoutedRecord) { return ++checked_count == 0; }, extracted);
     EXPECT_EQ(checked_count, batch < 10 ? kBatchSize : 0);
     Transmit(kBatchSize);
     EXPECT_LE(sent_.size(), (batch + 1) * kBatchSize);
