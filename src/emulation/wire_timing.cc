@@ -81,16 +81,8 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits&
   input_lookahead_ = std::max(2 * limits.batch_interval, limits.probe_period / 5);
 }
 
-inline void WireTiming::LinkOutput::ReserveAcks() {
-  if (ack_size == 0) return;
-  schedule.Reserve(std::exchange(ack_ready_time, TimePoint::min()),
-                   rate.GetExactTransferTime(static_cast<double>(ack_size)));
-  scheduled_size += std::exchange(ack_size, 0);
-}
-
 void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
   LinkOutput& link = links_[port];
-  link.ReserveAcks();
   const ExactDuration duration = link.rate.GetExactTransferTime(packet.output_size);
   const RoutedRecord record(packet.output());
   const RecordType type = record.type();
@@ -113,14 +105,13 @@ void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
 void WireTiming::ScheduleAck(PortIndex port, MutableBytes record, TimePoint ready_time) {
   LinkOutput& link = links_[port];
   const ExactDuration duration = link.rate.GetExactTransferTime(static_cast<double>(record.size()));
-  link.ack_size += record.size();
-  link.ack_ready_time = std::max(link.ack_ready_time, ready_time);
+  link.schedule.Reserve(ready_time, duration);
+  link.scheduled_size += record.size();
   WriteWireStamp(record, ready_time + std::chrono::ceil<Duration>(duration) - now_);
 }
 
 void WireTiming::RecordLinkOutput(PortIndex port, size_t byte_count) {
   LinkOutput& link = links_[port];
-  link.ReserveAcks();
   // Probes that the shaper forgives get no wire time either, or the schedule would have no bound.
   const double charged_size = link.shaper.Consume(byte_count);
   const size_t record_size = std::min(byte_count, link.scheduled_size);

@@ -41,7 +41,6 @@ class WireTiming {
   // Reserves wire time for the data record or request in `packet`, and writes its wire stamp.
   void ScheduleRecord(PortIndex port, Packet& packet);
   // The same for an acknowledgment. It has priority, so its reservation only delays later records.
-  // Consecutive ones share a reservation, from when all of them are ready.
   void ScheduleAck(PortIndex port, MutableBytes record, TimePoint ready_time);
   // `byte_count` includes the data records and requests, and what lies around them.
   void RecordLinkOutput(PortIndex port, size_t byte_count);
@@ -86,8 +85,6 @@ class WireTiming {
   static constexpr Duration kTapInputLookahead = std::chrono::microseconds(100);
 
   struct LinkOutput {
-    void ReserveAcks();
-
     Shaper shaper;
     WireSchedule schedule;
     // As of the start of the batch.
@@ -95,9 +92,6 @@ class WireTiming {
     Duration spacing{};
     // Bytes of records that are scheduled and not yet sent.
     size_t scheduled_size = 0;
-    // Of the acknowledgments that have no reservation yet.
-    size_t ack_size = 0;
-    TimePoint ack_ready_time = TimePoint::min();
     // For each priority, two to a class: when the last record of that or a higher one finishes.
     std::array<TimePoint, 2 * kTrafficClassCount> finish_times = {};
   };
