@@ -24,13 +24,14 @@ CongestionEstimator::CongestionEstimator(const SwitchContext& context, const Rou
       routes_(routes),
       links_(links),
       horizons_per_ns_(1 / static_cast<float>(context.limits.load_horizon.count())),
+      group_count_((links.size() + kLaneCount - 1) / kLaneCount),
       traffic_class_(traffic_class),
-      first_intervals_(context.config.addresses.rack_count()),
-      // Only a ToR measures round trips.
-      sum_memory_((context.config.is_tor() ? MemoryMap::CreateSparse : MemoryMap::CreateAnonymous)(
-          (first_intervals_.size() * links.size() + 1) * sizeof(RoundTripSum))) {}
+      first_intervals_(context.config.is_tor() ? context.config.addresses.rack_count() : 0),
+      sum_memory_(MemoryMap::CreateSparse((first_intervals_.size() * group_count_ + 1) *
+                                          sizeof(RoundTripSums))) {}
 
 bool CongestionEstimator::HasRecentRoundTrips(RackId rack) const {
+  if (first_intervals_.empty()) return false;
   const std::optional<uint32_t>& first_interval = first_intervals_[rack];
   return first_interval &&
          context_.load_interval_index - *first_interval <= kMaxRoundTripAgeIntervals;
@@ -39,16 +40,17 @@ bool CongestionEstimator::HasRecentRoundTrips(RackId rack) const {
 void CongestionEstimator::RecordRoundTrip(RackId rack, PortIndex port, Duration round_trip) {
   // Its long round trip is no queue, and Route::slow_weight has that cost already.
   if (routes_.GetRoute(rack).slow_hops.contains(port)) return;
-  const std::span<RoundTripSum> sums = GetSums(rack);
+  const std::span<RoundTripSums> sums = GetSums(rack);
   if (!HasRecentRoundTrips(rack)) {
-    std::fill(sums.begin(), sums.end(), RoundTripSum{});
+    std::fill(sums.begin(), sums.end(), RoundTripSums{});
     first_intervals_[rack] = context_.load_interval_index;
   }
-  sums[port].total += static_cast<float>(round_trip.count()) * horizons_per_ns_;
-  ++sums[port].count;
+  RoundTripSums& group = sums[port / kLaneCount];
+  group.totals[port % kLaneCount] += static_cast<float>(round_trip.count()) * horizons_per_ns_;
+  ++group.counts[port % kLaneCount];
 }
 
-bool CongestionEstimator::IsBesideLowerClasses(PortSet next_hops) const {
+bool CongestionEstimator::IsBesideLowerClasses(const PortSet& next_hops) const {
   float excess = 0;
   for (const PortIndex port : next_hops) {
     excess += links_[port].GetLowerUtilization(traffic_class_) -
@@ -57,7 +59,7 @@ bool CongestionEstimator::IsBesideLowerClasses(PortSet next_hops) const {
   return excess > 0;
 }
 
-Congestion CongestionEstimator::Estimate(RackId rack, PortSet next_hops) {
+Congestion CongestionEstimator::Estimate(RackId rack, const PortSet& next_hops) {
   Congestion congestion;
   // Beside a slow hop, Route::slow_weight fixes the lower classes' shares, so they cannot balance.
   congestion.uses_probes =
@@ -71,17 +73,26 @@ Congestion CongestionEstimator::Estimate(RackId rack, PortSet next_hops) {
   float shortest_queue = std::numeric_limits<float>::max();
   float lowest_load = std::numeric_limits<float>::max();
   float highest_load = 0;
-  for (const PortIndex port : next_hops) {
-    const float local =
-        congestion.uses_probes ? links_[port].load() : links_[port].GetClassLoad(traffic_class_);
-    const float remote = congestion.uses_probes ? routes_.GetAdvertisedLoad(rack, port) : 0;
-    const float load = std::max(local, remote);
-    lowest_load = std::min(lowest_load, load);
-    highest_load = std::max(highest_load, load);
-    congestion.utilizations[port] = std::min(load, 1.0F);
-    congestion.queues[port] = std::max({local - 1, probe_weight * (remote - 1), 0.0F});
-    shortest_queue = std::min(shortest_queue, congestion.queues[port]);
-  }
+  ForEachLaneGroup(next_hops, [&](size_t first_port, LaneMask mask) {
+    const auto gather = [&](auto get_value) {
+      return GatherLanes(first_port, links_.size(), get_value);
+    };
+    Lanes local{};
+    Lanes remote{};
+    if (congestion.uses_probes) {
+      local = gather([&](size_t port) { return links_[port].load(); });
+      remote = gather([&](size_t port) { return routes_.GetAdvertisedLoad(rack, port); });
+    } else {
+      local = gather([&](size_t port) { return links_[port].GetClassLoad(traffic_class_); });
+    }
+    const Lanes loads = GetMax(local, remote);
+    const Lanes queues = GetMax(GetMax(local - 1, probe_weight * (remote - 1)), 0);
+    StoreLanes(&congestion.utilizations[first_port], GetMin(loads, 1));
+    StoreLanes(&congestion.queues[first_port], queues);
+    lowest_load = ReduceMin(loads, mask, lowest_load);
+    highest_load = ReduceMax(loads, mask, highest_load);
+    shortest_queue = ReduceMin(queues, mask, shortest_queue);
+  });
   congestion.shortest_queue = shortest_queue;
   congestion.lowest_load = lowest_load;
   congestion.highest_load = highest_load;
@@ -96,38 +107,38 @@ Congestion CongestionEstimator::Estimate(RackId rack, PortSet next_hops) {
   return congestion;
 }
 
-void CongestionEstimator::PrefetchState(RackId rack, PortSet next_hops) const {
-  PrefetchObject(first_intervals_[rack]);
-  for (const PortIndex port : next_hops) routes_.PrefetchLoad(rack, port);
-}
-
 // The hops that have round trips keep their mean queue, and take their differences from the round
 // trips. That removes the time that all paths share, and keeps the other hops comparable.
-std::optional<float> CongestionEstimator::RefineQueues(RackId rack, PortSet next_hops,
+std::optional<float> CongestionEstimator::RefineQueues(RackId rack, const PortSet& next_hops,
                                                        Congestion& congestion) const {
-  const std::span<const RoundTripSum> sums = GetSums(rack);
-  RoundTripSum all{};
+  const std::span<const RoundTripSums> sums = GetSums(rack);
+  float total = 0;
+  float count = 0;
   float queue_total = 0;
-  float max_correction =
-      routes_.has_jitter() ? kMaxLightCorrection : std::numeric_limits<float>::max();
-  for (const PortIndex port : next_hops) {
-    all.total += sums[port].total;
-    all.count += sums[port].count;
-    queue_total += sums[port].count * congestion.queues[port];
-    if (congestion.utilizations[port] < kLightUtilization) max_correction = kMaxLightCorrection;
-  }
-  if (all.count == 0) return std::nullopt;
-  const float shared_time = (all.total - queue_total) / all.count;
-  congestion.shortest_queue = std::numeric_limits<float>::max();
-  for (const PortIndex port : next_hops) {
-    float& queue = congestion.queues[port];
-    if (sums[port].count > 0) {
-      const float measured = sums[port].total / sums[port].count - shared_time;
-      queue += std::clamp(measured - queue, -max_correction, max_correction);
-    }
-    congestion.shortest_queue = std::min(congestion.shortest_queue, queue);
-  }
-  return all.total / all.count;
+  bool is_limited = routes_.has_jitter();
+  ForEachLaneGroup(next_hops, [&](size_t port, LaneMask mask) {
+    const Lanes counts = LoadLanes(sums[port / kLaneCount].counts.data(), mask);
+    AddLanes(total, LoadLanes(sums[port / kLaneCount].totals.data(), mask));
+    AddLanes(count, counts);
+    AddLanes(queue_total, counts * LoadLanes(&congestion.queues[port], mask));
+    is_limited |=
+        HasAnyLane(mask & (LoadLanes(&congestion.utilizations[port]) < kLightUtilization));
+  });
+  if (count == 0) return std::nullopt;
+  const float max_correction = is_limited ? kMaxLightCorrection : std::numeric_limits<float>::max();
+  const float shared_time = (total - queue_total) / count;
+  float shortest_queue = std::numeric_limits<float>::max();
+  ForEachLaneGroup(next_hops, [&](size_t port, LaneMask mask) {
+    const RoundTripSums& group = sums[port / kLaneCount];
+    const Lanes counts = LoadLanes(group.counts.data());
+    const Lanes measured = LoadLanes(group.totals.data()) / GetMax(counts, 1) - shared_time;
+    Lanes queues = LoadLanes(&congestion.queues[port]);
+    queues = counts > 0 ? queues + ClampMagnitude(measured - queues, max_correction) : queues;
+    StoreLanes(&congestion.queues[port], queues);
+    shortest_queue = ReduceMin(queues, mask, shortest_queue);
+  });
+  congestion.shortest_queue = shortest_queue;
+  return total / count;
 }
 
 }  // namespace suvi

@@ -36,33 +36,40 @@ class CongestionEstimator {
   CongestionEstimator(const SwitchContext& context, const RouteTable& routes,
                       const std::vector<Link>& links, TrafficClass traffic_class);
 
+  void PrefetchState(RackId rack) const {
+    if (!first_intervals_.empty()) PrefetchLine(&first_intervals_[rack]);
+  }
   void RecordRoundTrip(RackId rack, PortIndex port, Duration round_trip);
   // Uses up the round trips of `rack`.
-  Congestion Estimate(RackId rack, PortSet next_hops);
-  void PrefetchState(RackId rack, PortSet next_hops) const;
+  Congestion Estimate(RackId rack, const PortSet& next_hops);
 
  private:
-  struct RoundTripSum {
+  // Of kLaneCount adjacent ports.
+  struct RoundTripSums {
     // In units of load_horizon.
-    float total;
-    float count;
+    std::array<float, kLaneCount> totals;
+    std::array<float, kLaneCount> counts;
   };
 
-  [[nodiscard]] std::span<RoundTripSum> GetSums(RackId rack) const {
-    return {reinterpret_cast<RoundTripSum*>(sum_memory_.bytes().data()) + rack * links_.size(),
-            links_.size()};
+  [[nodiscard]] std::span<RoundTripSums> GetSums(RackId rack) const {
+    return {reinterpret_cast<RoundTripSums*>(sum_memory_.bytes().data()) + rack * group_count_,
+            group_count_};
   }
   [[nodiscard]] bool HasRecentRoundTrips(RackId rack) const;
-  [[nodiscard]] bool IsBesideLowerClasses(PortSet next_hops) const;
+  [[nodiscard]] bool IsBesideLowerClasses(const PortSet& next_hops) const;
   // Returns the mean round trip, or nothing if no hop of `next_hops` has one.
-  std::optional<float> RefineQueues(RackId rack, PortSet next_hops, Congestion& congestion) const;
+  std::optional<float> RefineQueues(RackId rack, const PortSet& next_hops,
+                                    Congestion& congestion) const;
 
   const SwitchContext& context_;
   const RouteTable& routes_;
   const std::vector<Link>& links_;
   float horizons_per_ns_;
+  // For each rack.
+  size_t group_count_;
   TrafficClass traffic_class_;
   // For each rack, the load interval of the first round trip in its sums; empty if they are unused.
+  // Only a ToR measures round trips, and has these.
   std::vector<std::optional<uint32_t>> first_intervals_;
   MemoryMap sum_memory_;
 };

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <span>
+#include <bit>
 #include <vector>
 
 #include "base/prefetch.h"
@@ -43,13 +43,19 @@ class FlowletTable {
 
   [[nodiscard]] Lookup Find(uint32_t flow_hash, uint64_t now_tick) {
     while (true) {
-      Flowlet* free_entry = nullptr;
-      for (Flowlet& entry : std::span(sets_[GetSetIndex(flow_hash)].entries).first(way_count_)) {
-        const bool is_live = entry.expiry_tick > now_tick;
-        if (is_live && entry.flow_hash == flow_hash) return {&entry, true};
-        if (!is_live && free_entry == nullptr) free_entry = &entry;
+      // Which entries are live is random, so a branch for each would be mispredicted.
+      auto& entries = sets_[GetSetIndex(flow_hash)].entries;
+      unsigned live_ways = 0;
+      unsigned matching_ways = 0;
+#pragma GCC unroll 8
+      for (size_t way = kMaxWayCount; way-- > 0;) {
+        live_ways = 2 * live_ways + (entries[way].expiry_tick > now_tick ? 1 : 0);
+        matching_ways = 2 * matching_ways + (entries[way].flow_hash == flow_hash ? 1 : 0);
       }
-      if (free_entry != nullptr || index_shift_ == 0) return {free_entry, false};
+      matching_ways &= live_ways;
+      const size_t way = std::countr_zero(matching_ways != 0 ? matching_ways : ~live_ways);
+      if (way < way_count_) return {&entries[way], matching_ways != 0};
+      if (index_shift_ == 0) return {nullptr, false};
       Rehash(index_shift_ - 1, now_tick);
     }
   }

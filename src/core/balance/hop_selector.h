@@ -21,13 +21,13 @@ class HopSelector {
   [[nodiscard]] const Policy& policy() const { return *policy_; }
 
   // For the ingress ToR, which decides where flowlets end, and stamps `record` with the flowlet's
-  // id. `candidates` must not be empty. A retransmission has the `lost_port` of its previous copy.
-  HopChoice SelectFirstHop(MutableBytes record, PortSet candidates, PathTiming timing,
+  // id. `next_hops` must not be empty. A retransmission has the `lost_port` of its previous copy.
+  HopChoice SelectFirstHop(MutableBytes record, const PortSet& next_hops, PathTiming timing,
                            std::optional<PortIndex> lost_port);
   // For a record that is stamped already.
-  [[gnu::noinline]] HopChoice SelectNextHop(RoutedRecord record, PortSet candidates);
+  [[gnu::noinline]] HopChoice SelectNextHop(RoutedRecord record, const PortSet& candidates);
   // Prepares for one of the two calls above.
-  void PrefetchState(RackId rack, uint32_t flow_hash) const;
+  void PrefetchState(RackId rack, uint32_t flow_hash, const PortSet& next_hops) const;
 
   void EndPeriod();
   // Whether all flows are hashed because the switch has just started.
@@ -51,7 +51,7 @@ class HopSelector {
   HopChoice SelectWithoutTable(RoutedRecord record, PortSet candidates);
   HopChoice HashInFallback(RoutedRecord record, PortSet candidates, FallbackReason reason);
   HopChoice FollowFlowlet(Flowlet& flowlet, FlowletStart start, RoutedRecord record,
-                          PortSet candidates, Duration idle_timeout);
+                          const PortSet& candidates, Duration idle_timeout);
 
   SwitchContext& context_;
   const RouteTable& routes_;

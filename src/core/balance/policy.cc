@@ -10,7 +10,7 @@ class EcmpPolicy : public Policy {
   explicit EcmpPolicy(SwitchId switch_id) : switch_id_(switch_id) {}
 
   [[nodiscard]] FlowletBoundary boundary() const override { return FlowletBoundary::kNone; }
-  PortIndex ChooseHop(RackId /*rack*/, uint32_t flow_hash, PortSet candidates,
+  PortIndex ChooseHop(RackId /*rack*/, uint32_t flow_hash, const PortSet& candidates,
                       bool /*follows_idle_gap*/) override {
     return HashToHop(switch_id_, flow_hash, candidates);
   }
@@ -25,7 +25,7 @@ class RandomPolicy : public Policy {
   RandomPolicy(Random& random, FlowletBoundary boundary) : random_(random), boundary_(boundary) {}
 
   [[nodiscard]] FlowletBoundary boundary() const override { return boundary_; }
-  PortIndex ChooseHop(RackId /*rack*/, uint32_t /*flow_hash*/, PortSet candidates,
+  PortIndex ChooseHop(RackId /*rack*/, uint32_t /*flow_hash*/, const PortSet& candidates,
                       bool /*follows_idle_gap*/) override {
     return DrawHop(random_, candidates);
   }
@@ -45,7 +45,7 @@ class HulaPolicy : public Policy {
 
   [[nodiscard]] FlowletBoundary boundary() const override { return FlowletBoundary::kRoundTripGap; }
 
-  PortIndex ChooseHop(RackId rack, uint32_t /*flow_hash*/, PortSet candidates,
+  PortIndex ChooseHop(RackId rack, uint32_t /*flow_hash*/, const PortSet& candidates,
                       bool /*follows_idle_gap*/) override {
     return DrawHop(random_, FindBestHops(rack, candidates));
   }

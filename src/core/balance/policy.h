@@ -31,7 +31,7 @@ class Policy {
   // Chooses the hop of a new flowlet among several usable next hops for `rack`. One that
   // `follows_idle_gap` stays whole for a while, and any other is a small part of an elephant or a
   // retransmission.
-  virtual PortIndex ChooseHop(RackId rack, uint32_t flow_hash, PortSet candidates,
+  virtual PortIndex ChooseHop(RackId rack, uint32_t flow_hash, const PortSet& candidates,
                               bool follows_idle_gap) = 0;
   // For each packet whose flowlet's `chosen_port` has a backlog. The flowlet continues on the
   // result.
@@ -42,7 +42,7 @@ class Policy {
   // Tells the policy of each packet that is sent to one of several next hops.
   virtual void RecordPacket(RackId /*rack*/, PortIndex /*port*/, size_t /*size*/) {}
   // Prepares for the three calls above.
-  virtual void PrefetchState(RackId /*rack*/) const {}
+  virtual void PrefetchState(RackId /*rack*/, const PortSet& /*next_hops*/) const {}
 
   // The fraction of new flowlets for `rack` that `port` gets.
   [[nodiscard]] virtual double GetShare(RackId /*rack*/, PortIndex /*port*/,

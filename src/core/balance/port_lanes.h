@@ -2,6 +2,7 @@
 // SSE2 or NEON, and each lane has exactly the result of the scalar operation.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
@@ -35,6 +36,8 @@ inline void StoreLanes(float* values, Lanes lanes, LaneMask mask) {
 inline Lanes FillLanes(float value) { return Lanes{value, value, value, value}; }
 inline Lanes GetMin(Lanes lanes, float limit) { return lanes < limit ? lanes : FillLanes(limit); }
 inline Lanes GetMax(Lanes lanes, float limit) { return lanes > limit ? lanes : FillLanes(limit); }
+inline Lanes GetMin(Lanes first, Lanes second) { return first < second ? first : second; }
+inline Lanes GetMax(Lanes first, Lanes second) { return first > second ? first : second; }
 inline Lanes ClampMagnitude(Lanes lanes, float limit) {
   return GetMin(GetMax(lanes, -limit), limit);
 }
@@ -47,19 +50,41 @@ inline void AddLanes(float& total, Lanes lanes) {
   total = total + lanes[0] + lanes[1] + lanes[2] + lanes[3];
 }
 
+// The lanes outside `mask` count as `limit`, which is also the result's bound.
+inline float ReduceMin(Lanes lanes, LaneMask mask, float limit) {
+  lanes = mask ? lanes : FillLanes(limit);
+  return std::min(std::min(std::min(lanes[0], lanes[1]), std::min(lanes[2], lanes[3])), limit);
+}
+inline float ReduceMax(Lanes lanes, LaneMask mask, float limit) {
+  lanes = mask ? lanes : FillLanes(limit);
+  return std::max(std::max(std::max(lanes[0], lanes[1]), std::max(lanes[2], lanes[3])), limit);
+}
+
+// Returns `get_value(port)` for the group of `first_port`; the lanes from `port_count` on repeat
+// the last port. The values stay in registers, since a vector load of four separate stores would
+// wait until all earlier stores have reached the cache.
+template <typename Getter>
+Lanes GatherLanes(size_t first_port, size_t port_count, Getter get_value) {
+  const auto get_lane = [&](size_t lane) -> float {
+    return get_value(std::min(first_port + lane, port_count - 1));
+  };
+  return Lanes{get_lane(0), get_lane(1), get_lane(2), get_lane(3)};
+}
+
 // Calls `visit` with the first port and the mask of each group of lanes that has one of `ports`.
 template <typename Visitor>
-void ForEachLaneGroup(const PortSet& ports, Visitor visit) {
+[[gnu::always_inline]] inline void ForEachLaneGroup(const PortSet& ports, Visitor visit) {
   constexpr uint64_t kGroupBits = (1 << kLaneCount) - 1;
-  const auto words = std::bit_cast<PortSet::Words>(ports);
-  const size_t word_count = (words[1] | words[2] | words[3]) != 0 ? words.size() : 1;
-  for (size_t word = 0; word < word_count; ++word) {
-    for (uint64_t rest = words[word]; rest != 0;) {
+  auto [rest, second, third, fourth] = std::bit_cast<PortSet::Words>(ports);
+  for (size_t first_port = 0;; first_port += 64) {
+    while (rest != 0) {
       const size_t shift = std::countr_zero(rest) / kLaneCount * kLaneCount;
       const auto bits = static_cast<int32_t>(rest >> shift & kGroupBits);
-      visit(64 * word + shift, (LaneMask{1, 2, 4, 8} & bits) > 0);
+      visit(first_port + shift, (LaneMask{1, 2, 4, 8} & bits) > 0);
       rest &= ~(kGroupBits << shift);
     }
+    if ((second | third | fourth) == 0) return;
+    rest = std::exchange(second, std::exchange(third, std::exchange(fourth, 0)));
   }
 }
 

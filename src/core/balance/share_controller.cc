@@ -38,7 +38,7 @@ Lanes ComputePathCosts(Lanes utilizations, Lanes weighted_queues = Lanes{}) {
   return 1 - kUtilizationWeight * (1 - GetMax(utilizations, kUtilizationFloor)) + weighted_queues;
 }
 
-void UpdateMultipliers(HopShares hops, PortSet next_hops, const Congestion& congestion,
+void UpdateMultipliers(HopShares hops, const PortSet& next_hops, const Congestion& congestion,
                        ShareInterval interval, float gain) {
   const float queue_weight =
       kIntegralQueueWeight *
@@ -85,13 +85,12 @@ void UpdateMultipliers(HopShares hops, PortSet next_hops, const Congestion& cong
 
 }  // namespace
 
-PortSet UpdateShares(HopShares hops, PortSet next_hops, const Congestion& congestion,
+PortSet UpdateShares(HopShares hops, const PortSet& next_hops, const Congestion& congestion,
                      ShareInterval interval, float gain) {
   UpdateMultipliers(hops, next_hops, congestion, interval, gain);
   float highest = 0;
   ForEachLaneGroup(next_hops, [&](size_t port, LaneMask mask) {
-    const Lanes lanes = LoadLanes(hops.GetGroup(port).multipliers.data(), mask);
-    highest = std::max({highest, lanes[0], lanes[1], lanes[2], lanes[3]});
+    highest = ReduceMax(LoadLanes(hops.GetGroup(port).multipliers.data()), mask, highest);
   });
 
   PortSet used_hops = next_hops;

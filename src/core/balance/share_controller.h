@@ -51,7 +51,7 @@ struct ShareInterval {
 // bounded steps converge. See journal/share-controller.md.
 //
 // Returns those of `next_hops` whose share is not zero.
-PortSet UpdateShares(HopShares hops, PortSet next_hops, const Congestion& congestion,
+PortSet UpdateShares(HopShares hops, const PortSet& next_hops, const Congestion& congestion,
                      ShareInterval interval, float gain);
 
 }  // namespace suvi

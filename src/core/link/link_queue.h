@@ -31,10 +31,8 @@ class LinkQueue {
   // The bytes of the acknowledgments, of `traffic_class` and of the higher classes.
   [[nodiscard]] size_t GetByteCountUpTo(TrafficClass traffic_class) const {
     size_t byte_count = byte_count_;
-    for (ClassSet lower = waiting_ & ~(GetClassBit(traffic_class + 1) - 1); lower != 0;
-         lower &= lower - 1) {
-      byte_count -= classes_[std::countr_zero(lower)].byte_count;
-    }
+    for (size_t index = kTrafficClassCount - 1; index > traffic_class; --index)
+      byte_count -= classes_[index].byte_count;
     return byte_count;
   }
   // A running total of the class's data records and requests.
