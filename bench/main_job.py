@@ -152,7 +152,8 @@ def measure_case(case: str, options: argparse.Namespace, directory: Path) -> boo
     if options.output_dir:
         shutil.copytree(directory / "out", options.output_dir / case, dirs_exist_ok=True)
     summary = json.loads((directory / "out/summary.json").read_text())
-    start_time = next(event["unix_time_s"] for event in events if event["event"] == "heal")
+    start_time = next(event["unix_time_s"] - summary["faults"][0]["at_s"]
+                      for event in events if event["event"] == "heal")
     packet_count = summary["packets"]["sent"]
 
     def measure_change(key: str) -> float:

@@ -163,6 +163,8 @@ def main() -> int:
                                      during_run=recorder.record)
                 if not result.has_valid_times():
                     sys.exit("; ".join(result.describe_problems()))
+                # On saturated cores the marker can be late.
+                recorder.start_unix_time -= result.summary["faults"][0]["at_s"]
                 for job in result.summary["jobs"]:
                     print_job(recorder, result, job, options.floor_us)
     return 0
