@@ -157,23 +157,6 @@ bool IsRoutineProbe(const DatagramBatch& batch, size_t max_size) {
          !IsHello({static_cast<const uint8_t*>(header.iov_base), header.iov_len});
 }
 
-// Returns a copy in `buffer` of the one datagram of `batch`, with kDeferrableFlag.
-iovec CopyAndMarkProbe(const DatagramBatch& batch, MutableBytes buffer) {
-  uint8_t* end = buffer.data();
-  for (const iovec& piece : batch.pieces) {
-    end = std::copy_n(static_cast<const uint8_t*>(piece.iov_base), piece.iov_len, end);
-  }
-  buffer[kPortIndexOffset] |= kDeferrableFlag;
-  return {buffer.data(), batch.size};
-}
-
-msghdr MakeMessage(sockaddr_in& destination, std::span<const iovec> pieces) {
-  return {.msg_name = &destination,
-          .msg_namelen = sizeof(destination),
-          .msg_iov = const_cast<iovec*>(pieces.data()),
-          .msg_iovlen = pieces.size()};
-}
-
 // Returns how many datagrams the kernel accepted, or nothing if the route cannot segment: its MTU
 // is smaller, or it has no checksum offload.
 std::optional<size_t> SendSegmented(int udp_socket, sockaddr_in& destination,
@@ -227,6 +210,10 @@ LinkSockets::LinkSockets(const SwitchConfig& config,
       previous_receive_time_(GetMonotonicTime()) {
   UpdateNeighbors([] {});
   OpenSockets(max_buffer_size);
+  for (size_t port = 0; port < config.ports.size() && !local_queue_; ++port) {
+    if (!config.IsRemote(port))
+      local_queue_.emplace(GetSendSocket(port), ignored_datagrams[IgnoreReason::kSendRefused]);
+  }
   if (config.arp_retry_interval > Duration::zero() && HasRemoteNeighbor(config))
     carrier_watch_.emplace(config);
 }
@@ -476,21 +463,31 @@ bool LinkSockets::HasCarrier(PortIndex port, bool may_wait) {
   return !lock || carrier_watch_->CanSend(port, GetMonotonicTime());
 }
 
-void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch, bool is_link_up) {
+void LinkSockets::SendDatagrams(PortIndex port, DatagramBatch batch, bool is_link_up) {
   if (!HasCarrier(port, /*may_wait=*/true)) {
     return ignored_datagrams_[IgnoreReason::kSendRefused].Add(batch.GetDatagramCount());
+  }
+  const bool is_probe = IsRoutineProbe(batch, probe_buffer_.size());
+  iovec probe{};
+  if (is_probe) {
+    probe = CopyPieces(batch.pieces, probe_buffer_.data());
+    probe_buffer_[kPortIndexOffset] |= kDeferrableFlag;
+    batch.pieces = {&probe, 1};
+  }
+  const Endpoint neighbor = GetNeighborEndpoint(port);
+  const bool is_direct = !is_probe && IsDirectLink(config_.endpoint, neighbor);
+  sockaddr_in destination = ToSocketAddress(is_direct ? GetDirectEndpoint(neighbor) : neighbor);
+  if (neighbor.address == config_.endpoint.address) {
+    if (batch.size <= std::min(batch.datagram_size, SendQueue::kMaxDatagramSize))
+      return local_queue_->Push(destination, batch);
+    local_queue_->Flush();
   }
   const int flags = is_link_up ? MSG_CONFIRM : 0;
   const FileDescriptor& descriptor = GetSendSocket(port);
   const int udp_socket = descriptor.get();
-  const bool is_probe = IsRoutineProbe(batch, probe_buffer_.size());
-  const Endpoint neighbor = GetNeighborEndpoint(port);
-  const bool is_direct = !is_probe && IsDirectLink(config_.endpoint, neighbor);
-  sockaddr_in destination = ToSocketAddress(is_direct ? GetDirectEndpoint(neighbor) : neighbor);
   std::optional<size_t> sent_count;
   if (batch.size <= batch.datagram_size) {
-    const iovec probe = is_probe ? CopyAndMarkProbe(batch, probe_buffer_) : iovec{};
-    const msghdr message = MakeMessage(destination, is_probe ? std::span(&probe, 1) : batch.pieces);
+    const msghdr message = MakeMessage(destination, batch.pieces);
     if (sendmsg(udp_socket, &message, flags) >= 0) return;
     sent_count = 0;
   } else if (config_.settings.udp_offload) {

@@ -15,6 +15,7 @@
 #include "core/switch/switch_output.h"
 #include "daemon/io/carrier_watch.h"
 #include "daemon/io/poll_set.h"
+#include "daemon/io/send_queue.h"
 
 namespace suvi {
 
@@ -74,7 +75,11 @@ class LinkSockets {
   // Datagrams that the kernel refuses, or that have no carrier, are counted and lost, as on a wire.
   // `is_link_up` confirms the next hop's ARP entry. Otherwise the kernel's periodic check can fall
   // into an outage, and its retries, one a second, then lengthen that outage.
-  void SendDatagrams(PortIndex port, const DatagramBatch& batch, bool is_link_up = false);
+  void SendDatagrams(PortIndex port, DatagramBatch batch, bool is_link_up = false);
+  // Until this call, SendDatagrams may hold back the datagrams to this machine.
+  void FlushDatagrams() {
+    if (local_queue_) local_queue_->Flush();
+  }
   // Whether no process has the neighbor's socket. Always false if it belongs to another kernel.
   [[nodiscard]] bool IsNeighborGone(PortIndex port) const;
 
@@ -143,6 +148,8 @@ class LinkSockets {
   // Bounds the work of one batch even if the wall clock steps forward under a flood.
   size_t max_receive_call_count_ = 0;
   TimePoint previous_receive_time_;
+  // For the links that are not remote, if there are any. It has the socket of the first.
+  std::optional<SendQueue> local_queue_;
 
   std::array<uint8_t, 1024> probe_buffer_{};
   std::array<ReceiveSlot, kReceiveSlotCount> slots_{};

@@ -77,6 +77,14 @@ FileDescriptor AcceptConnection(const FileDescriptor& listener) {
   return FileDescriptor(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
 }
 
+iovec CopyPieces(std::span<const iovec> pieces, uint8_t* buffer) {
+  uint8_t* end = buffer;
+  for (const iovec& piece : pieces) {
+    end = std::copy_n(static_cast<const uint8_t*>(piece.iov_base), piece.iov_len, end);
+  }
+  return {buffer, static_cast<size_t>(end - buffer)};
+}
+
 std::span<const iovec> JoinSmallPieces(std::span<const iovec> pieces) {
   // The kernel's fixed cost for each piece is that of copying several hundred bytes here; see
   // journal/switch-cost.md.
@@ -90,11 +98,7 @@ std::span<const iovec> JoinSmallPieces(std::span<const iovec> pieces) {
   thread_local std::vector<uint8_t> buffer;
   thread_local iovec copy;
   if (buffer.size() < size) buffer.resize(size);
-  uint8_t* end = buffer.data();
-  for (const iovec& piece : pieces) {
-    end = std::copy_n(static_cast<const uint8_t*>(piece.iov_base), piece.iov_len, end);
-  }
-  copy = {buffer.data(), size};
+  copy = CopyPieces(pieces, buffer.data());
   return {&copy, 1};
 }
 

@@ -38,6 +38,15 @@ int ConnectUnixSocket(const FileDescriptor& socket, const std::filesystem::path&
 // Returns a nonblocking connection, which is not open if none was waiting.
 FileDescriptor AcceptConnection(const FileDescriptor& listener);
 
+inline msghdr MakeMessage(sockaddr_in& destination, std::span<const iovec> pieces) {
+  return {.msg_name = &destination,
+          .msg_namelen = sizeof(destination),
+          .msg_iov = const_cast<iovec*>(pieces.data()),
+          .msg_iovlen = pieces.size()};
+}
+
+// Copies the bytes of all `pieces` to `buffer`, and returns the copy.
+iovec CopyPieces(std::span<const iovec> pieces, uint8_t* buffer);
 // Returns a gather list with the bytes of `pieces`: one copy of them all if they are many and
 // small, and otherwise `pieces`. The copy is valid until the thread's next call.
 std::span<const iovec> JoinSmallPieces(std::span<const iovec> pieces);

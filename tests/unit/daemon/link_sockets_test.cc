@@ -47,6 +47,12 @@ struct TestSwitch {
   }
 
   void Send(PortIndex port, std::vector<std::string> datagrams, bool is_deferrable = false) {
+    SendWithoutFlush(port, std::move(datagrams), is_deferrable);
+    links.FlushDatagrams();
+  }
+
+  void SendWithoutFlush(PortIndex port, std::vector<std::string> datagrams,
+                        bool is_deferrable = false) {
     std::vector<iovec> pieces;
     size_t size = 0;
     for (std::string& datagram : datagrams) {
@@ -85,6 +91,40 @@ std::string MakeDatagram(PortIndex port, size_t size, size_t number) {
   datagram[2] = 0;
   datagram[3] = static_cast<char>(port);
   return datagram;
+}
+
+TEST(LinkSocketsTest, HeldDatagramsKeepTheirOrderAmongOthers) {
+  TestSwitch sender(0, 1, /*use_offload=*/false);
+  TestSwitch receiver(1, 0, /*use_offload=*/false);
+  std::vector<std::string> expected;
+  const auto send = [&](size_t count, size_t size) {
+    std::vector<std::string> batch;
+    while (batch.size() < count)
+      batch.push_back(expected.emplace_back(MakeDatagram(2, size, 100 + expected.size())));
+    sender.SendWithoutFlush(2, batch);
+  };
+  // More datagrams than the queue holds, more bytes, one that is too large, and a batch.
+  for (int index = 0; index < 40; ++index) send(1, 100);
+  for (int index = 0; index < 3; ++index) send(1, SendQueue::kMaxDatagramSize);
+  send(1, SendQueue::kMaxDatagramSize + 1);
+  send(1, 200);
+  send(2, 300);
+  send(1, 400);
+  sender.links.FlushDatagrams();
+  EXPECT_TRUE(receiver.Receive()[2] == expected);
+}
+
+TEST(LinkSocketsTest, RefusedDatagramDoesNotStopThoseHeldBehindIt) {
+  SwitchConfig config = TestSwitch::MakeConfig(0, 1, /*use_offload=*/false);
+  config.ports[0].neighbor_endpoint.port = 0;
+  TestSwitch sender(config);
+  TestSwitch receiver(1, 0, /*use_offload=*/false);
+  for (const PortIndex port : {0, 1, 0, 0, 2, 0})
+    sender.SendWithoutFlush(port, {MakeDatagram(port, 100, 100)});
+  sender.links.FlushDatagrams();
+  EXPECT_EQ(receiver.Receive(),
+            (DatagramsByPort{{1, {MakeDatagram(1, 100, 100)}}, {2, {MakeDatagram(2, 100, 100)}}}));
+  EXPECT_EQ(sender.ignored[IgnoreReason::kSendRefused].Get(), 4);
 }
 
 TEST(LinkSocketsTest, HeartbeatsPassSocketsThatAreFull) {
