@@ -7,6 +7,4 @@
 - **Wrong guess:** that the FIFO would suffice. With 1,400 bytes, 3,196 of 20,000 were still lost, because the ToR read faster than the link sent.
 - **Test:** `test_routed_packets_outlast_a_pause_of_their_tor`, `test_routed_backlog_for_a_slow_destination_stops_no_other_after_a_pause`.
 - **Cost:** after an outage, other routed packets and ARP wait behind that backlog: for up to 8.5 s while it drains, and 0.5 s if it does not.
-- **Limit:** a backlog that drains more slowly, or meets a second outage, loses what exceeds 4,096 frames, as any routed traffic does. 0.5.0 kept 65,536 behind NAT.
-
-**Still open.** The same tester sent 30,000 datagrams from behind NAT above the link's rate, without a fault. About 18,700 were refused as `tap_overflow`, and none by 0.5.0, whose deeper queue was also the one in which such a flood cost the host's own sockets their packets. No fix was tried.
+- **Limit:** a backlog from other addresses that drains more slowly, or meets a second outage, loses what exceeds 4,096 frames, as in 0.5.0. One from behind NAT [keeps 65,536](masqueraded-burst-overflows.md).

@@ -60,6 +60,13 @@ def add_routed_container(namespace: str, network: str = "10.0.0") -> Iterator[st
         yield container
 
 
+def enable_masquerading(namespace: str) -> None:
+    """Translates the source of add_routed_container's default network."""
+    subprocess.run(["ip", "netns", "exec", namespace, "nft",
+                    "add table ip nat; add chain ip nat out { type nat hook postrouting priority "
+                    "100; }; add rule ip nat out ip saddr 10.0.0.0/24 masquerade"], check=True)
+
+
 def assert_no_loss_is_counted(fabric: Fabric) -> None:
     totals = fabric.get_totals()
     assert not any((totals["refused"] | totals["dropped"]).values()) and totals["in_doubt"] == 0

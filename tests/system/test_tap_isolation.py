@@ -13,7 +13,8 @@ from graph_fabric import LINKS, SWITCHES, THREE_RACKS, start_graph, write_graph
 from harness import SUVI, Fabric, wait_until
 from namespace_hosts import REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace, run_ip
 from namespace_sockets import open_socket, open_udp_socket, receive_numbers, send_numbers
-from tap_faults import add_routed_container, assert_no_loss_is_counted, read_qdiscs
+from tap_faults import (add_routed_container, assert_no_loss_is_counted, enable_masquerading,
+                        read_qdiscs)
 
 pytestmark = REQUIRES_ROOT
 REQUIRES_TCX = pytest.mark.skipif(
@@ -98,6 +99,18 @@ def test_routed_packets_outlast_a_pause_of_their_tor(make_fabric, size: int) -> 
                    + sum(totals["refused"].values()) >= count)
         assert_no_loss_is_counted(fabric)
         assert receive_numbers(receiver, count) == list(range(count))
+
+
+def test_burst_behind_nat_above_the_link_rate_loses_nothing(make_fabric) -> None:
+    count = 40_000
+    fabric = start_graph(make_fabric(), defaults={"link_rate": "40Mbit"})
+    _, address = add_namespaces(fabric, 0, 1)
+    enable_masquerading(get_namespace(fabric, 0))
+    with (add_routed_container(get_namespace(fabric, 0)) as container,
+          open_socket(container) as sender, open_udp_socket(get_namespace(fabric, 1)) as receiver):
+        send_numbers(sender, address, range(count), size=400)
+        assert receive_numbers(receiver, count) == list(range(count))
+    assert_no_loss_is_counted(fabric)
 
 
 def test_routed_backlog_for_a_slow_destination_stops_no_other_after_a_pause(make_fabric) -> None:

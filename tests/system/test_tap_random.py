@@ -8,7 +8,6 @@ import random
 import shutil
 import socket
 import struct
-import subprocess
 import threading
 import time
 from collections.abc import Callable
@@ -21,7 +20,7 @@ from harness import Fabric
 from namespace_hosts import REQUIRES_ROOT, create_mount_namespace, create_namespace, run_ip
 from namespace_sockets import (SO_SNDBUFFORCE, UDP_PORT, call_in_namespace, open_socket,
                                open_udp_socket)
-from tap_faults import add_routed_container
+from tap_faults import add_routed_container, enable_masquerading
 
 pytestmark = REQUIRES_ROOT
 
@@ -33,8 +32,6 @@ TCP_SIZE = 2_000_000
 HEADER = struct.Struct("!II")
 SERVICES = (0, 8 << 2, 34 << 2)
 UDP_SEGMENT = 103
-MASQUERADE_RULES = ("add table ip nat; add chain ip nat out { type nat hook postrouting priority "
-                    "100; }; add rule ip nat out ip saddr 10.0.0.0/24 masquerade")
 
 
 def send_datagrams(senders: dict[int, socket.socket], address: str, max_size: int,
@@ -127,7 +124,7 @@ def test_every_datagram_of_a_blocking_socket_arrives_once_and_in_order(make_fabr
             fabric.run("netns", "add", host, "--attach", namespace)
         address = fabric.query("status")["hosts"][1]["ip"]
         if generator.randrange(2):
-            subprocess.run(["ip", "netns", "exec", source, "nft", MASQUERADE_RULES], check=True)
+            enable_masquerading(source)
         container = stack.enter_context(add_routed_container(source))
         receiver = stack.enter_context(open_udp_socket(destination))
         receiver.settimeout(60)

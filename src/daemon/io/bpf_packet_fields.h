@@ -17,6 +17,9 @@ struct HostAddresses {
             addresses.has_ipv6() ? addresses.GetPortPrefix(host).address.high : 0};
   }
   [[nodiscard]] bool has_ipv6() const { return port_prefix != 0; }
+  [[nodiscard]] bool Contains(IpAddress address) const {
+    return address.is_ipv4() ? address.ipv4() == ipv4 : has_ipv6() && address.high == port_prefix;
+  }
 
   Ipv4Address ipv4 = 0;
   // The upper half of its IPv6 addresses.

@@ -25,15 +25,17 @@ size_t GetFrameSize(const SwitchConfig& config) {
   return kEthernetHeaderSize + config.settings.host_mtu;
 }
 
-TapInputQueue::Limits GetQueueLimits(const SwitchConfig& config, Rate rate) {
+TapInputQueue::Limits GetQueueLimits(const SwitchConfig& config, HostPortIndex port) {
   using std::chrono_literals::operator""us;
+  const Rate rate = config.host_ports[port].rate;
   const size_t frame_size = GetFrameSize(config);
   // The capacity takes all that the device has queued during a pause of the switch. The quantum is
   // a whole large segment on a fast link, so that the destination can join the frames again.
   return {.capacity = kTapQueueLength * frame_size,
           .quantum = std::clamp<size_t>(rate.GetBytesIn(100us), frame_size, kMaxFrameSize),
           .max_frame_size = frame_size,
-          .target = 5000us + 2 * config.batch_interval() + 2 * rate.GetTransferTime(frame_size)};
+          .target = 5000us + 2 * config.batch_interval() + 2 * rate.GetTransferTime(frame_size),
+          .host = HostAddresses::FromPlan(config.addresses, {config.id, port})};
 }
 
 // A queue's backlog keeps the link busy until the kernel has refilled its ring, which can need
@@ -129,7 +131,7 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
   const std::optional<TransmitStatistics> statistics =
       device_ ? ResolveInterruptedCalls(state) : std::nullopt;
   input_ = std::make_unique<TapInputQueue>(
-      GetQueueLimits(config, rate_), std::move(can_accept_flow), storage,
+      GetQueueLimits(config, storage.port), std::move(can_accept_flow), storage,
       MakeDestinationFunction(config.addresses), config.classes);
   input_->SetRunPolicy(std::move(run_policy));
   if (!device_) return;

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kSignalInterval = std::chrono::milliseconds(25);
 // The slot of a small frame is at most this many times its charge.
 constexpr size_t kMaxSlotOverhead = 6;
+// A full-size frame's charge over that of any frame of kUnpausedQueue with the host's own address.
+constexpr size_t kOwnChargeDivisor = kMaxSocketlessBacklog / kTapQueueLength;
 // A full queue drops this fraction of its capacity at once, to pay for the search over all flows.
 constexpr size_t kOverflowDivisor = 64;
 // A class loses nothing to a higher one while it has at most this fraction of the capacity.
@@ -38,7 +40,8 @@ TapInputQueue::TapInputQueue(const Limits& limits, FlowFilter can_accept_flow,
       get_destination_(std::move(get_destination)),
       classes_(classes),
       max_frame_count_(limits.capacity / GetCharge(0)),
-      store_(storage, limits.max_frame_size, 2 * max_frame_count_) {
+      store_(storage, limits.max_frame_size,
+             max_frame_count_ + limits.capacity / (limits.max_frame_size / kOwnChargeDivisor)) {
   for (Slot* slot : store_.Recover()) RecoverSlot(slot);
   AppendFragments(held_fragments_.ReleaseResumed());
   AddInterruptedRead(last_push_time_ == TimePoint() ? GetMonotonicTime() : last_push_time_);
@@ -72,6 +75,16 @@ void TapInputQueue::RecoverSlot(Slot* slot) {
 
 size_t TapInputQueue::GetCharge(size_t frame_size, size_t packet_count) const {
   return std::max(frame_size, packet_count * (limits_.max_frame_size / kMaxSlotOverhead));
+}
+
+size_t TapInputQueue::GetCharge(const FlowKey& key, size_t queue_index, size_t frame_size,
+                                size_t packet_count) const {
+  // The tail of a frame above max_frame_size takes memory beyond its slot.
+  if (queue_index == kUnpausedQueue && limits_.host.Contains(key.source) &&
+      frame_size <= packet_count * limits_.max_frame_size) {
+    return packet_count * (limits_.max_frame_size / kOwnChargeDivisor);
+  }
+  return GetCharge(frame_size, packet_count);
 }
 
 bool TapInputQueue::MustYieldSpace(size_t queue_index) const {
@@ -216,7 +229,8 @@ void TapInputQueue::AppendEntry(Flow& flow, Slot* slot, TrafficClass traffic_cla
   }
   flow.entries.push_back({slot, ++last_position_, traffic_class});
   idle_classes_ &= ~GetClassBit(traffic_class);
-  const size_t charge = GetCharge(slot->frame_size, slot->packet_count);
+  const size_t charge =
+      GetCharge(flow.key, slot->queue_index, slot->frame_size, slot->packet_count);
   backlogs_[slot->queue_index] += charge;
   if (slot->queue_index != kUnpausedQueue) return;
   flow.unpaused_size += charge;
@@ -251,7 +265,8 @@ void TapInputQueue::AddFrames(const FrameSegmenter& read, size_t queue_index, Ti
     max_count = std::min(max_count, run_policy_.get_max_count(match.key, traffic_class));
   while (store_.unqueued_count() > 0) {
     const size_t count = read.GetRunCount(read.frame_count() - store_.unqueued_count(), max_count);
-    const size_t charge = GetCharge(store_.GetNextFrameSize(read, count), count);
+    const size_t charge =
+        GetCharge(match.key, queue_index, store_.GetNextFrameSize(read, count), count);
     while (is_unpaused && backlogs_[kUnpausedQueue] > 0 &&
            backlogs_[kUnpausedQueue] + charge > limits_.capacity) {
       DropFromLargestFlows();
@@ -433,7 +448,8 @@ void TapInputQueue::PeekNeighborFrames(TimePoint time, const std::function<void(
 void TapInputQueue::RemoveEntry(Flow& flow, std::pmr::list<Entry>::iterator position,
                                 bool is_taken) {
   const Entry entry = *position;
-  const size_t charge = GetCharge(entry->frame_size, entry->packet_count);
+  const size_t charge =
+      GetCharge(flow.key, entry->queue_index, entry->frame_size, entry->packet_count);
   backlogs_[entry->queue_index] -= charge;
   if (entry->queue_index == kUnpausedQueue) {
     flow.unpaused_size -= charge;

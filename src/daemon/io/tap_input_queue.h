@@ -8,6 +8,7 @@
 #include <memory_resource>
 
 #include "core/config/class_plan.h"
+#include "daemon/io/bpf_packet_fields.h"
 #include "daemon/io/destination_function.h"
 #include "daemon/io/held_fragments.h"
 #include "daemon/io/open_datagrams.h"
@@ -43,6 +44,9 @@ class TapInputQueue {
     size_t max_frame_size = 0;
     // While a flow's frames keep waiting this long, CoDel (RFC 8289) marks some with ECN.
     Duration target{};
+    // The capacity takes kMaxSocketlessBacklog frames from these addresses, as from behind NAT,
+    // where it takes kTapQueueLength full-size frames from others.
+    HostAddresses host;
   };
 
   // Starts with the frames that the previous queue left in `storage`, or was reading. `classes`
@@ -163,6 +167,8 @@ class TapInputQueue {
   };
 
   [[nodiscard]] size_t GetCharge(size_t frame_size, size_t packet_count = 1) const;
+  [[nodiscard]] size_t GetCharge(const FlowKey& key, size_t queue_index, size_t frame_size,
+                                 size_t packet_count) const;
   static FragmentKey GetFragmentKey(const Flow& flow, Entry entry) {
     return {flow.destination,
             flow.key.destination.is_ipv4() ? kTrafficClassCount : entry.traffic_class,
@@ -222,7 +228,7 @@ class TapInputQueue {
   RunPolicy run_policy_;
   DestinationFunction get_destination_;
   const ClassPlan& classes_;
-  // The store has this many slots for kUnpausedQueue, and as many for the other queues.
+  // The store has this many slots for the queues that can be paused.
   size_t max_frame_count_;
   TapFrameStore store_;
   std::pmr::unsynchronized_pool_resource memory_;

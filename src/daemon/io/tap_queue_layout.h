@@ -51,7 +51,8 @@ constexpr size_t GetQueueOffset(TrafficClass traffic_class) {
 
 // In frames, of the backlog that cannot be paused: 50 ms of full-size frames at 1 Gbit/s.
 inline constexpr int kTapQueueLength = 4096;
-// A pausable queue with this many frames takes only TCP and packets that have a socket.
+// A pausable queue with this many frames takes only TCP and packets that have a socket. The backlog
+// that cannot be paused holds as many with the host's own source address.
 inline constexpr int kMaxSocketlessBacklog = 65536;
 
 }  // namespace suvi

@@ -877,6 +877,24 @@ TEST_F(TapInputQueueTest, OverflowIsCountedAndHitsOnlyTheLargestFlow) {
   EXPECT_EQ(ids.size() + drop_count_.Get(), 601);
 }
 
+TEST(TapInputQueueCapacityTest, HoldsTheSocketlessBacklogOfTheHostsOwnAddress) {
+  for (const size_t payload_size : {1, 1448}) {
+    TestStorage storage;
+    const Frame frame = BuildFrame({.payload_size = payload_size, .protocol = IPPROTO_UDP});
+    TapInputQueue queue(
+        {.capacity = size_t{kTapQueueLength} * 1514,
+         .quantum = 1514,
+         .max_frame_size = 1514,
+         .host = {ParseIpFrame(frame).value().source().ipv4()}},
+        [](const FlowKey&, TrafficClass) { return true; }, storage.Get());
+    const Counter& drop_count = storage.Get().counters.refused[RefusalReason::kTapOverflow];
+    int frame_count = 0;
+    for (; drop_count.Get() == 0; ++frame_count) queue.Push({}, frame, {});
+    EXPECT_GT(frame_count, kMaxSocketlessBacklog);
+    EXPECT_LT(frame_count, kMaxSocketlessBacklog * 1.01);
+  }
+}
+
 // Otherwise every frame of a port scan would cost a search over all flows.
 TEST_F(TapInputQueueTest, OneOverflowFreesCapacityForSeveralFramesOfDistinctFlows) {
   uint16_t port = 0;
