@@ -89,6 +89,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [port-holders.md](port-holders.md) | Host ports that outlive their ToR |
 | [pausable-ports.md](pausable-ports.md) | Backpressure, steering, exact I/O and loss counts on TAP ports |
 | [tap-queue-choice.md](tap-queue-choice.md) | Which packets of a TAP host are paused |
+| [single-queue-lanes.md](single-queue-lanes.md) | Pausing one destination of a TAP device that has one queue |
 | [tap-credits.md](tap-credits.md) | Pausing a TAP host before Linux 7.2 |
 | [heartbeat.md](heartbeat.md) | Liveness that does not depend on load, and one stream in place of four kinds of keepalive |
 | [control-budget.md](control-budget.md) | Heartbeats, probes and scheduler weights that follow the CPU time and the underlay that exist |

@@ -7,13 +7,13 @@ Every bug that was known in 0.5.0, or that independent testers, all models, have
 - **Impossible** gives the argument. It is *checked* if a model other than its author has read and accepted it.
 - **Open** and **partly fixed** say what was tried, and name the expected failure if there is one.
 
-Of 221 rows, 110 are fixed, 31 partly fixed, 62 open, 8 impossible and 10 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
+Of 221 rows, 112 are fixed, 30 partly fixed, 61 open, 8 impossible and 10 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
 
 | Label | Bug | Outcome | Evidence |
 |---|---|---|---|
-| CHECK-FINAL-4 | A container behind NAT loses packets in a short outage of its ToR | Partly fixed | `test_routed_packets_outlast_a_pause_of_their_tor`. Open, and worse than in 0.5.0, if the backlog needs over 8 s or meets a second outage ([entry](bugs/masqueraded-flow-loses-in-pause.md)) |
-| PORTS-5 | On a device that existed before, a new MAC address waits behind the backlog | Partly fixed | `test_backlog_of_a_device_that_existed_before_restores_no_former_address`. Open before Linux 6.6, and for an IPv6 host's silent change ([entry](bugs/existing-tap-device-delays-announcement.md)) |
-| PORTS-7 | On such a device, a socket loses packets beside a forwarded flood | Partly fixed | `FloodOfManyFlowsLeavesASocketsFrameOfAUsersDevicePausable`. Open if the flood fills the paused queue's 262,144 frames |
+| CHECK-FINAL-4 | A container behind NAT loses packets in a short outage of its ToR, or in a burst | Fixed | Up to 65,536 frames, as in 0.5.0: `test_routed_packets_outlast_a_pause_of_their_tor`, `test_burst_behind_nat_above_the_link_rate_loses_nothing` ([entry](bugs/masqueraded-burst-overflows.md)) |
+| PORTS-5 | On a device that existed before, a new MAC address waits behind the backlog | Fixed | `test_backlog_of_a_device_that_existed_before_restores_no_former_address`. Not rerun before Linux 6.6, or for an IPv6 host's silent change ([entry](bugs/existing-tap-device-delays-announcement.md)) |
+| PORTS-7 | On such a device, a socket loses packets beside a forwarded flood | Partly fixed | `FloodOfManyFlowsLeavesASocketsFrameOfAUsersDevicePausable`, `test_routed_flood_costs_a_slowed_socket_of_a_device_that_existed_before_no_packet`. Open if a bridged or tunneled flood fills the 262,144 frames of a slowed lane |
 | K10 | A host pauses within a datagram while it sends other fragments | Open | The timeout is now 500 ms. [A pause looks like a lone fragment](fragments-across-classes.md#limits), but no checked proof excludes every design |
 | FRAGMENTS-1 | A lone fragment makes a stream port spread later datagrams | Partly fixed | `DatagramsAreStillAwaitedAfterOneLoneFragment`. Open, and worse than in 0.5.0, beyond one in 5 s: `DatagramIsAwaitedAmidLoneFragments` ([entry](bugs/lone-fragment-ends-protection.md)) |
 | Lead | A TAP port spreads a datagram that its host wrote in one piece | Partly fixed | `DatagramOfAHostThatOtherQueuesBlockLeavesWhole`, `OutageOfThePortDoesNotExpireADatagram`. Open if the host is blocked for over 5 s: `DatagramOfAHostThatIsBlockedForOverFiveSecondsLeavesWhole` ([entry](bugs/outage-expires-datagram.md)) |
@@ -169,7 +169,7 @@ Of 221 rows, 110 are fixed, 31 partly fixed, 62 open, 8 impossible and 10 no bug
 | J41, J34, K52 | A saturated, policed or deeply queued underlay takes links down, or causes resends and gaps | Open | Not attempted. The first has `UnderlayThatCarriesAnEighthOfTheLoadKeepsItsLinksUp` |
 | Campaign | A slow switch's heartbeats fill a shallow queue | Open | One reordering of the sends changed nothing ([entry](bugs/heartbeats-fill-shallow-queue.md)) |
 | PORTS-3 | A client that reconnects often stops its ToR | Fixed | `BatchWaitsForOneAcceptingProcessAtMost` |
-| PORTS-6 | On a device that existed before, one slow destination stops all flows and classes | Open | New in 0.6.0: the device has one queue, which is now paused instead of dropped from. `test_slow_destination_stops_no_other_flow_of_a_device_that_existed_before` |
+| PORTS-6, CHECK-FINAL-5 | On a device that existed before, one slow destination stops all flows and classes | Partly fixed | `test_slow_destination_stops_no_other_flow_of_a_device_that_existed_before`. Open for one destination in 32 ([entry](bugs/slow-destination-stops-existing-device.md)) |
 | CHECK-EXPIRY-5, CHECK-EXPIRY-8 | A new flow waits 12 H behind a full port | Partly fixed | For a silent rack: `NewFlowDoesNotWaitForASilentRack`. Open for a connected host that does not read: [a rule must delay this flow or drop a lone one's packets](space-behind-a-paused-port.md#problem) (not checked). `NewFlowDoesNotWaitForAStalledHost` |
 | CHECK-EXPIRY-6, CHECK-EXPIRY-7, CHECK-EXPIRY-9 | A running flow waits 12 H beside two silent hosts or after a restart, and so does `netns delete` | Fixed | `SparseFlowGoesOnBesideSeveralStalledHosts`, `OtherFlowGoesOnAfterARestartWithAFullPort`, `test_namespace_with_packets_for_a_stalled_destination_is_deleted` |
 | CHECK-EXPIRY | A source ToR that restarts every 4 H never gives a paused rack up | Open | Not attempted |

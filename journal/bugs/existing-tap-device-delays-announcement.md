@@ -7,4 +7,4 @@
 - **Wrong guess:** that reading the announcement would suffice. 374 were still lost: the backlog showed the former address, and the ToR took that when its request got no answer in 200 ms. Reading ahead for every ARP frame was not built, because ten answers a second would each add a send buffer to the backlog.
 - **Test:** `test_broadcast_of_a_device_that_existed_before_waits_behind_no_backlog`, `test_backlog_of_a_device_that_existed_before_restores_no_former_address`.
 - **Result:** none of 2,001 lost. Six silent changes cost 131 datagrams, against 77 in 0.5.0 and 640 without the rule for a new source (single runs).
-- **Open:** before Linux 6.6 such a device has no egress program. The ToR also cannot read ahead beyond its store, of over 12,000 frames, and an IPv6 host's silent change still waits.
+- **Later:** before Linux 6.6 such a device has no egress program, and an IPv6 host's silent change was not counted. Since the device has [lanes](../single-queue-lanes.md), these frames wait only for its ring, which no slow destination stops (not rerun).

@@ -176,7 +176,7 @@ def test_broadcast_of_a_device_that_existed_before_waits_behind_no_backlog(make_
         namespace, _, slow_address = start_with_existing_device(stack, fabric)
         stack.enter_context(open_udp_socket(get_namespace(fabric, 2)))
         # The slow link needs over a minute for those that the port does not take.
-        send_numbers(stack.enter_context(open_socket(namespace)), slow_address, range(14_000))
+        send_numbers(stack.enter_context(open_socket(namespace)), slow_address, range(18_000))
         assert read_qdiscs(namespace, "tap0")["root"]["qlen"] > 6000
         announcer = stack.enter_context(
             open_socket(namespace, socket.SOCK_RAW, family=socket.AF_PACKET))
@@ -193,7 +193,7 @@ def test_backlog_of_a_device_that_existed_before_restores_no_former_address(make
         namespace, _, slow_address = start_with_existing_device(stack, fabric)
         stack.enter_context(open_udp_socket(get_namespace(fabric, 2)))
         host = fabric.query("status")["hosts"][0]
-        # This station answers no ARP request, as if its answers waited in the queue.
+        # This station answers no ARP request, as if its answers waited in the ring.
         run_ip(namespace, "link add br0 address 02:00:00:00:01:07 arp off type bridge",
                "link set dev br0 addrgenmode none", "link set dev br0 up",
                "link set dev tap0 master br0")
@@ -201,10 +201,11 @@ def test_backlog_of_a_device_that_existed_before_restores_no_former_address(make
             namespace, socket.SOCK_RAW, socket.htons(0x800), socket.AF_PACKET))
         station.bind(("br0", 0x800))
         send_numbers(stack.enter_context(open_socket(namespace)), slow_address, range(6000))
+        # Frames that the announcement passes in the qdisc need its answers, as on any device.
+        wait_until(lambda: read_qdiscs(namespace, "tap0")["root"]["qlen"] == 0)
         mac, address = bytes.fromhex("020000000107"), socket.inet_aton(host["ip"])
         station.sendto(b"\xff" * 6 + mac + bytes.fromhex("0806 0001 0800 0604 0001")
                        + mac + address + bytes(6) + address, ("tap0", 0x806))
-        wait_until(lambda: read_qdiscs(namespace, "tap0")["root"]["qlen"] == 0)
         sender = stack.enter_context(open_socket(get_namespace(fabric, 1)))
 
         def read_destination() -> bytes:
@@ -218,17 +219,44 @@ def test_backlog_of_a_device_that_existed_before_restores_no_former_address(make
             assert read_destination() == mac
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="such a device has one queue")
-def test_slow_destination_stops_no_other_flow_of_a_device_that_existed_before(make_fabric) -> None:
+@pytest.mark.parametrize("fault", [None, "restart"])
+def test_slow_destination_stops_no_other_flow_of_a_device_that_existed_before(
+        make_fabric, fault: str | None) -> None:
     fabric = make_fabric()
     with contextlib.ExitStack() as stack:
         namespace, address, slow_address = start_with_existing_device(stack, fabric)
-        stack.enter_context(open_udp_socket(get_namespace(fabric, 2)))
+        slow_receiver = stack.enter_context(open_udp_socket(get_namespace(fabric, 2)))
         receiver = stack.enter_context(open_udp_socket(get_namespace(fabric, 1)))
-        send_numbers(stack.enter_context(open_socket(namespace)), slow_address, range(14_000))
-        send_numbers(stack.enter_context(open_socket(namespace)), address, [0])
-        receiver.settimeout(3)
-        receiver.recv(2048)
+        # That is more than the port can store, and the slow link needs 8 minutes for it.
+        send_numbers(stack.enter_context(open_socket(namespace)), slow_address, range(40_000))
+        sender = stack.enter_context(open_socket(namespace))
+        for numbers in (range(1000), range(1000, 2000)):
+            send_numbers(sender, address, numbers)
+            assert receive_numbers(receiver, len(numbers)) == list(numbers)
+            if fault:
+                fabric.run("fault", fault, "tor-0")
+        assert read_qdiscs(namespace, "tap0")["root"]["qlen"] > 10_000
+        fabric.run("fault", "set-rate", "tor-2:agg-0", "200Mbit")
+        assert receive_numbers(slow_receiver, 40_000) == list(range(40_000))
+        assert_no_loss_is_counted(fabric)
+
+
+def test_routed_flood_costs_a_slowed_socket_of_a_device_that_existed_before_no_packet(
+        make_fabric) -> None:
+    fabric = make_fabric()
+    with contextlib.ExitStack() as stack:
+        namespace, _, slow_address = start_with_existing_device(stack, fabric)
+        receiver = stack.enter_context(open_udp_socket(get_namespace(fabric, 2)))
+        sender = stack.enter_context(open_socket(namespace))
+        flooder = stack.enter_context(open_socket(stack.enter_context(
+            add_routed_container(namespace))))
+        send_numbers(sender, slow_address, range(9000))
+        # A FIFO of the device takes 262,144 packets.
+        for _ in range(280_000):
+            flooder.sendto(b"", (slow_address, 9))
+        send_numbers(sender, slow_address, range(9000, 10_000))
+        fabric.run("fault", "set-rate", "tor-2:agg-0", "200Mbit")
+        assert receive_numbers(receiver, 10_000) == list(range(10_000))
 
 
 @pytest.mark.parametrize("has_flood", [False, True])

@@ -19,15 +19,24 @@ constexpr size_t kIpv6DestinationOffset = kIp + offsetof(ip6_hdr, ip6_dst);
 constexpr size_t kExtensionUnitSize = 8;
 constexpr uint16_t kIpv6FragmentMask = 0xfff9;
 
-uint32_t HashIpv6Address(const uint8_t* address) {
+uint32_t HashWords(IpAddress address) {
   uint32_t hash = 0;
-  for (int word = 0; word < bpf::kAddressWordCount; ++word) {
-    hash = hash * kSteeringHashFactor + LoadInteger<uint32_t>(address + word * sizeof(uint32_t));
+  for (int word = bpf::kAddressWordCount - 1; word >= 0; --word) {
+    hash = hash * kSteeringHashFactor + static_cast<uint32_t>(address.value() >> 32 * word);
   }
   return hash;
 }
 
+uint32_t HashIpv6Address(const uint8_t* address) {
+  return HashWords(IpAddress::FromHalves(LoadInteger<uint64_t>(address),
+                                         LoadInteger<uint64_t>(address + sizeof(uint64_t))));
+}
+
 }  // namespace
+
+uint32_t HashAddress(IpAddress address) {
+  return address.is_ipv4() ? address.ipv4() : HashWords(address);
+}
 
 std::optional<PacketFields> PacketFields::Read(Bytes frame) {
   if (frame.size() < kIpv4End) return std::nullopt;

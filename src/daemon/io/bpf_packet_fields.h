@@ -26,6 +26,9 @@ struct HostAddresses {
   uint64_t port_prefix = 0;
 };
 
+// An address as PacketFields has it.
+uint32_t HashAddress(IpAddress address);
+
 struct PacketFields {
   // Returns nothing for a frame without an IP header, and for neighbor discovery.
   static std::optional<PacketFields> Read(Bytes frame);

@@ -218,7 +218,8 @@ void AdoptDevice(const std::filesystem::path& run_directory, HostIndex host, Tap
 void AdoptQdisc(const TapDevice& device, Rate link_rate) try {
   const TakenFrameLog log(device.counter);
   if (!device.counter.is_open()) return;
-  const TapQdiscs qdiscs{device.location.index, 1, HasBackpressure(device.queues[0]), link_rate};
+  const TapQdiscs qdiscs{device.location.index, 1, HasBackpressure(device.queues[0]), link_rate,
+                         /*has_lanes=*/true};
   RouteSocket socket;
   qdiscs.InstallIfMissing(socket, [] { return true; });
   if (!qdiscs.IsInstalled(socket)) return;

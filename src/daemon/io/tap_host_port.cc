@@ -55,7 +55,7 @@ TapQueueReader::Limits GetReadLimits(const SwitchConfig& config, Rate rate,
 TapQdiscs GetQdiscs(const SwitchConfig& config, HostPortIndex port, const TapDevice& device,
                     int device_index) {
   return {device_index, device.queues.size(), device.properties.has_backpressure,
-          config.host_ports[port].rate};
+          config.host_ports[port].rate, /*has_lanes=*/!device.properties.is_owned};
 }
 
 DeviceRefresher CreateRefresher(const SwitchConfig& config, HostPortIndex port,
@@ -166,6 +166,11 @@ void TapHostPort::CreateMonitor(DeviceLocation location) {
   if ((device_->properties.is_owned || taken_frames_.is_adopted()) &&
       !device_->properties.has_backpressure) {
     monitor_->credits.emplace(GetQdiscs(config_, storage_.port, *device_, location.index));
+  }
+  if (taken_frames_.is_adopted()) {
+    monitor_->pacer.emplace(
+        GetQdiscs(config_, storage_.port, *device_, location.index).AddressLanes(),
+        kTapQueueLength * GetFrameSize(config_));
   }
 }
 
@@ -384,7 +389,9 @@ void TapHostPort::BeginBatch(TimePoint now) {
     input_->ReleaseMemory();
     memory_release_time_ = kNever;
   }
-  reader_ ? reader_->BeginBatch() : input_->ReleaseHeldFragments();
+  const size_t paced_backlog =
+      monitor_ && monitor_->pacer ? monitor_->pacer->Poll(input_->lane_loads(), now) : 0;
+  reader_ ? reader_->BeginBatch(paced_backlog) : input_->ReleaseHeldFragments();
   if (!monitor_) return;
   if (now >= next_drop_check_time_) {
     CountKernelDrops();

@@ -10,6 +10,7 @@
 #include "daemon/io/namespace_watch.h"
 #include "daemon/io/tap_credits.h"
 #include "daemon/io/tap_loss_account.h"
+#include "daemon/io/tap_pacer.h"
 #include "daemon/io/tap_queue_reader.h"
 
 namespace suvi {
@@ -75,6 +76,8 @@ class TapHostPort final : public HostPortIo {
     BackgroundTask<bool> steering_task;
     // Only if the device needs them to pause.
     std::optional<TapCredits> credits;
+    // Only for a user's device that has the fabric's qdisc.
+    std::optional<TapPacer> pacer;
   };
 
   // What a device and its qdiscs held when they were closed.

@@ -141,6 +141,7 @@ TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key, TrafficClass traffic_cl
     flow->is_new = flows_.size() <= kMaxPriorityFlowCount || key == FlowKey();
     flow->traffic_class = traffic_class;
     flow->key = key;
+    flow->lane_index = GetLaneIndex(key);
     flow->deficit = static_cast<ptrdiff_t>(limits_.quantum);
     GetList(*flow).splice(GetList(*flow).end(), free_flows_, flow);
     listed_classes_ |= GetClassBit(traffic_class);
@@ -232,9 +233,12 @@ void TapInputQueue::AppendEntry(Flow& flow, Slot* slot, TrafficClass traffic_cla
   const size_t charge =
       GetCharge(flow.key, slot->queue_index, slot->frame_size, slot->packet_count);
   backlogs_[slot->queue_index] += charge;
-  if (slot->queue_index != kUnpausedQueue) return;
-  flow.unpaused_size += charge;
-  unpaused_frame_count_ += slot->packet_count;
+  if (slot->queue_index == kUnpausedQueue) {
+    flow.unpaused_size += charge;
+    unpaused_frame_count_ += slot->packet_count;
+  } else {
+    lane_loads_[flow.lane_index].backlog += charge;
+  }
 }
 
 size_t TapInputQueue::Push(const VirtioHeader& header, Bytes buffer, TimePoint now,
@@ -454,6 +458,9 @@ void TapInputQueue::RemoveEntry(Flow& flow, std::pmr::list<Entry>::iterator posi
   if (entry->queue_index == kUnpausedQueue) {
     flow.unpaused_size -= charge;
     unpaused_frame_count_ -= entry->packet_count;
+  } else {
+    LaneLoad& load = lane_loads_[flow.lane_index];
+    load = {load.backlog - charge, load.taken_charge + charge, load.taken_size + entry->frame_size};
   }
   flow.entries.erase(position);
   std::erase(neighbor_slots_, entry.slot);

@@ -14,6 +14,7 @@
 #include "daemon/io/open_datagrams.h"
 #include "daemon/io/run_policy.h"
 #include "daemon/io/tap_frame_store.h"
+#include "daemon/io/tap_lanes.h"
 
 namespace suvi {
 
@@ -71,6 +72,7 @@ class TapInputQueue {
   [[nodiscard]] bool HasFrameBefore(uint64_t serial) const;
   // The bytes that the frames of a device queue count for.
   [[nodiscard]] size_t GetBacklog(size_t queue_index) const { return backlogs_[queue_index]; }
+  [[nodiscard]] const PerLane<LaneLoad>& lane_loads() const { return lane_loads_; }
   // Whether a device queue with a backlog must leave the rest of the store to higher classes.
   [[nodiscard]] bool MustYieldSpace(size_t queue_index) const;
   [[nodiscard]] TapQueueSet GetYieldingQueues() const {
@@ -145,6 +147,7 @@ class TapInputQueue {
     TimePoint signal_time = kNever;
     uint32_t signal_count = 0;
     Role role = Role::kOrdinary;
+    uint8_t lane_index = 0;
     // Its key in suspended_flows unless the role is kOrdinary, and in fragments_.
     size_t destination = 0;
     // Of its entries.
@@ -255,6 +258,7 @@ class TapInputQueue {
   FlowList free_flows_;
   absl::flat_hash_map<FlowKey, FlowList::iterator> flows_;
   std::array<size_t, kTapQueueCount> backlogs_{};
+  PerLane<LaneLoad> lane_loads_{};
   // Of each device queue's last frame.
   std::array<TrafficClass, kTapQueueCount> queue_classes_{};
   // Of kUnpausedQueue.

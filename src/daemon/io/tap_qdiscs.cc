@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "base/errors.h"
+#include "daemon/io/tap_lanes.h"
 
 namespace suvi {
 namespace {
@@ -97,10 +98,10 @@ tcmsg AddressPlug(const TapQdiscs& qdiscs, size_t index) {
           .tcm_handle = static_cast<uint32_t>(kRootHandle + ((0x101 + index) << 16))};
 }
 
-// Both return false if the kernel has no such qdisc. The first makes a plug the queue of a bucket.
-bool AddPlug(const TapQdiscs& qdiscs, RouteSocket& socket, size_t index) try {
+// Both return false if the kernel has no such qdisc. The first makes a plug the queue of `parent`.
+bool AddPlug(const TapQdiscs& qdiscs, RouteSocket& socket, size_t index, uint32_t parent) try {
   tcmsg address = AddressPlug(qdiscs, index);
-  address.tcm_parent = AddressQueue(qdiscs, index).tcm_handle + 1;
+  address.tcm_parent = parent;
   socket.SendRequest(RTM_NEWQDISC, kReplaceFlags,
                      NetlinkRequest(address)
                          .AddAttribute(TCA_KIND, QdiscKind{"plug"})
@@ -173,19 +174,32 @@ bool TapQdiscs::InstallIfMissing(RouteSocket& socket,
     socket.SendRequest(RTM_NEWQDISC, kReplaceFlags,
                        NetlinkRequest(root).AddAttribute(TCA_KIND, QdiscKind{"mq"}));
   }
+  const auto add_lanes = [&] {
+    return has_lanes && AddLanes(socket, AddressLanes(), kMixedFifoLength);
+  };
   bool can_add_plug = true;
   for (size_t index = 0; index < queue_count; ++index) {
     if (has_qdisc(index)) continue;
     if (!can_replace()) return false;
     if (!HasTokenBucket(index)) {
-      AddFifo(*this, socket, index);
+      if (!add_lanes()) AddFifo(*this, socket, index);
       continue;
     }
     SetTokenBucket(*this, socket, index, /*has_plug=*/false, kReplaceFlags);
-    can_add_plug = can_add_plug && AddPlug(*this, socket, index);
+    // A plug wakes the device's queue from any position in its qdiscs.
+    const uint32_t plug_parent = add_lanes() ? AddUnusedLane(socket, AddressLanes())
+                                             : AddressQueue(*this, index).tcm_handle + 1;
+    can_add_plug = can_add_plug && AddPlug(*this, socket, index, plug_parent);
     if (can_add_plug) RenewCredit(socket, index, /*has_plug=*/true);
   }
   return true;
+}
+
+tcmsg TapQdiscs::AddressLanes() const {
+  if (has_backpressure) return AddressQueue(*this, 0);
+  return {.tcm_ifindex = device_index,
+          .tcm_handle = kRootHandle + (1 << 16),
+          .tcm_parent = kRootHandle + 1};
 }
 
 bool TapQdiscs::IsInstalled(RouteSocket& socket) const {

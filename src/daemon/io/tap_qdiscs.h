@@ -29,6 +29,8 @@ struct TapQdiscs {
   // step drops the packets of a device that is up, so it first asks `can_replace`. Returns false if
   // that has stopped it.
   bool InstallIfMissing(RouteSocket& socket, const std::function<bool()>& can_replace) const;
+  // Of the `htb`; see tap_lanes.h.
+  [[nodiscard]] tcmsg AddressLanes() const;
   // Whether the root is the fabric's.
   [[nodiscard]] bool IsInstalled(RouteSocket& socket) const;
   void RemoveIfInstalled(RouteSocket& socket) const;
@@ -41,6 +43,8 @@ struct TapQdiscs {
   size_t queue_count = 1;
   bool has_backpressure = false;
   Rate link_rate;
+  // For a user's device, which has one queue.
+  bool has_lanes = false;
 };
 
 // A bucket notices new tokens only at the next packet, or when its `plug` qdisc wakes it. If the

@@ -59,7 +59,8 @@ void TapQueueReader::AddToPoll(PollSet& poll_set, bool can_read) {
   }
 }
 
-void TapQueueReader::BeginBatch() {
+void TapQueueReader::BeginBatch(size_t paced_backlog) {
+  paced_backlog_ = paced_backlog;
   may_have_events_ |= events_ != 0;
   // Only a read shows that the wait for a fragment is in vain.
   ready_queues_ |= input_.ListAwaitedQueues() >> first_layout_index_;
@@ -91,7 +92,8 @@ size_t TapQueueReader::GetBacklogLimit(size_t layout_index) const {
   if (is_input_file_full_ || input_.MustYieldSpace(layout_index)) return 0;
   // An announcement must not wait in a device's only queue while frames go to the former address.
   if (log_.HasUnreadAnnouncement()) return SIZE_MAX;
-  return IsTcpQueue(layout_index) ? limits_.tcp_backlog.value() : limits_.other_backlog;
+  return IsTcpQueue(layout_index) ? limits_.tcp_backlog.value() + paced_backlog_
+                                  : limits_.other_backlog;
 }
 
 TapQueueSet TapQueueReader::GetReadableQueues() const {
@@ -118,7 +120,7 @@ bool TapQueueReader::ReadReadyQueues() {
   while (read_count_ < kMaxReadsPerBatch && read_size_ < kMaxReadSizePerBatch) {
     const TapQueueSet queues = GetReadableQueues();
     if (queues.none()) break;
-    const bool has_paused_queue = queues != ready_queues_;
+    const bool has_paused_queue = queues != ready_queues_ || paced_backlog_ > 0;
     for (uint64_t bits = queues.to_ulong(); bits != 0; bits &= bits - 1) {
       const size_t index = std::countr_zero(bits);
       if (input_.has_kept_read()) break;

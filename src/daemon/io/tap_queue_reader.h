@@ -34,8 +34,8 @@ class TapQueueReader {
                  TakenFrameLog& log);
 
   void AddToPoll(PollSet& poll_set, bool can_read);
-  // Call it after the poll.
-  void BeginBatch();
+  // Call it after the poll. `paced_backlog` is the result of TapPacer::Poll.
+  void BeginBatch(size_t paced_backlog = 0);
   // For input that has arrived since the poll.
   void ExpectInput() { may_have_events_ = true; }
   // True if ReadQueues has work that polling would not report.
@@ -90,6 +90,7 @@ class TapQueueReader {
   // Of kUnpausedQueue, as the previous batch began.
   uint64_t unpaused_pending_count_ = 0;
   // Of this batch.
+  size_t paced_backlog_ = 0;
   size_t read_count_ = 0;
   size_t read_size_ = 0;
   bool is_input_file_full_ = false;
