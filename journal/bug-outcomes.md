@@ -7,7 +7,7 @@ Every bug that was known in 0.5.0, or that independent testers, all models, have
 - **Impossible** gives the argument. It is *checked* if a model other than its author has read and accepted it.
 - **Open** and **partly fixed** say what was tried, and name the expected failure if there is one.
 
-Of 221 rows, 112 are fixed, 30 partly fixed, 61 open, 8 impossible and 10 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
+Of 221 rows, 113 are fixed, 29 partly fixed, 61 open, 8 impossible and 10 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
 
 | Label | Bug | Outcome | Evidence |
 |---|---|---|---|
@@ -25,7 +25,7 @@ Of 221 rows, 112 are fixed, 30 partly fixed, 61 open, 8 impossible and 10 no bug
 | K8, J14 | A ToR's kill closes the connection that it is accepting | Partly fixed | `test_connection_survives_a_kill_directly_after_its_accept`. Open if its child is killed too, or both holders' queues are full ([entry](bugs/kill-closes-new-connection.md)) |
 | OPS-4, OPERATIONS-8, J45 | A command under a debugger keeps a ToR dead, or is killed in mid-change | Partly fixed | `test_supervisor_works_while_a_traced_command_holds_the_directory_lock`. Open while it is held inside its own start of that switch: `test_supervisor_starts_the_switch_of_a_traced_restart` ([entry](bugs/commands-delay-respawn.md)) |
 | K19 | A logout deletes a user's fabric | Partly fixed | `test_fabric_is_where_no_logout_deletes_it`, with logind mocked. Open if `/tmp` is copy-on-write ([entry](bugs/logout-deletes-fabric.md)) |
-| MACHINES-1 | A ToR's planned move loses the packets for its absent hosts | Partly fixed | `test_packets_for_absent_hosts_follow_their_tor`. Open if a sender crashes between its recall and the fence, without a test ([entry](bugs/planned-move-loses-waiting-packets.md)) |
+| MACHINES-1 | A ToR's planned move loses the packets for its absent hosts | Fixed | `test_packets_for_absent_hosts_follow_their_tor`, `EachPacketIsWrittenOnceAndInOrderIfItsSenderCrashesJustBeforeTheTorMoves` ([entry](bugs/planned-move-loses-waiting-packets.md)) |
 | K1 | `large` on starved machines lost packets between survivors | Fixed, not rerun | The likely causes, K6 and LIMITS-5, are fixed. The run needs 64 machines, and did not fail in a tester's four runs of 0.5.0 |
 | Lead | A supervised ToR on a stalled machine stayed dead, and 8,839 packets were lost | Fixed, not rerun | Seen once, and never reproduced. The supervisor no longer waits for any command ([entry](bugs/commands-delay-respawn.md)) |
 | K4 | A ToR that loses its state loses the packets that it held | Open | An exception in the manual. Replication was not built. It is impossible only for frames that no other machine has seen |

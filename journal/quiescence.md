@@ -27,7 +27,7 @@ The pause needs no timer and no cleanup: after a killed command or a dry run, th
 
 ## Limits
 
-A sender that crashes between its answer and the fence, before its machine has the file, can send again; its test [depended on timing](bugs/expected-failures-raced-with-recall.md). A fix must store the pause in the custody file, or make every new process ask each rack before its first packet. Neither was built. The test's first versions sent right after the restart, and mostly lost nothing. I took that for a pause that had survived, and found none. The loss is certain (20 of 20) once the new process has its paths; before that, it seems to ask first, and to learn that the host is absent. A host that connects to the old ToR in the last few periods before the fence is cut off.
+A sender that crashed between its answer and the fence [could send again](bugs/crash-forgets-quiescence.md); the pause is now stored. That test's first versions sent right after the restart, and mostly lost nothing. I took that for a pause that had survived, and found none. Before the new process has its paths, it seems to ask first, and to learn that the host is absent. A host that connects to the old ToR in the last few periods before the fence is cut off.
 
 ## Sequences of combined changes
 

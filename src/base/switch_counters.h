@@ -368,6 +368,8 @@ struct SwitchCounters {
   std::array<ReplyRanges, kMaxHostsPerRack> reply_ranges;
   SourcePermits source_permits;
   FragmentState fragments;
+  // One bit for each rack; see transport/ingress_quiescence.cc.
+  std::array<Counter, kMaxRackCount / 64> quiesced_racks;
 };
 
 }  // namespace suvi

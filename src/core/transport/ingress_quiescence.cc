@@ -3,10 +3,24 @@
 // A packet that was sent to one incarnation can never go to another, so none may remain when the
 // old one is fenced. A *quiesced* rack's packets are recalled, as in ingress_recall.cc, and its
 // hosts get no more until a later report shows one as connected, at either instance. That needs no
-// timeout, and an abandoned move costs the next packet one request.
+// timeout, and an abandoned move costs the next packet one request. The set of quiesced racks
+// outlives the process, since the old ToR is fenced on the strength of this one's answer.
 #include "core/transport/ingress.h"
 
 namespace suvi {
+namespace {
+
+bool IsStoredAsQuiesced(const SwitchCounters& counters, RackId rack) {
+  return (counters.quiesced_racks[rack / 64].Get() >> rack % 64 & 1) != 0;
+}
+
+void StoreQuiescence(SwitchCounters& counters, RackId rack, bool is_quiesced) {
+  Counter& bits = counters.quiesced_racks[rack / 64];
+  const uint64_t bit = uint64_t{1} << rack % 64;
+  bits.Set(is_quiesced ? bits.Get() | bit : bits.Get() & ~bit);
+}
+
+}  // namespace
 
 bool Ingress::QuiesceRack(RackId rack) {
   SuspendRack(rack);
@@ -27,8 +41,11 @@ bool Ingress::QuiesceRack(RackId rack) {
   return false;
 }
 
-// `suvi apply` can start this process between QuiesceRack and the move.
+// A crash or `suvi apply` can start this process between QuiesceRack and the move.
 void Ingress::QuiesceMovingRacks() {
+  for (size_t rack = 0; rack < paths_.size(); ++rack) {
+    if (IsStoredAsQuiesced(context_.counters, rack)) SuspendRack(rack);
+  }
   const uint32_t generation = context_.counters.topology_revision.Get().generation;
   for (const auto& [label, placement] : context_.config.moves) {
     if (label < paths_.size() && label != context_.config.id && placement.generation > generation)
@@ -37,6 +54,7 @@ void Ingress::QuiesceMovingRacks() {
 }
 
 void Ingress::SuspendRack(RackId rack) {
+  StoreQuiescence(context_.counters, rack, true);
   quiesced_racks_[rack] = context_.now;
   for (size_t port = 0; port < context_.config.addresses.GetHostCount(rack); ++port)
     SetAwaitsRecall({rack, static_cast<HostPortIndex>(port)}, true);
@@ -58,6 +76,7 @@ void Ingress::ResumeRack(RackId rack, const Ack& ack) {
     return;
   }
   quiesced_racks_.erase(entry);
+  StoreQuiescence(context_.counters, rack, false);
   for (size_t port = 0; port < context_.config.addresses.GetHostCount(rack); ++port) {
     const HostLocation host{rack, static_cast<HostPortIndex>(port)};
     SetAwaitsRecall(host, waiting_hosts_.contains(host));

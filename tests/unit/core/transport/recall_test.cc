@@ -32,10 +32,13 @@ class CollectingRouter : public RecordingRouter {
 template <typename Half>
 struct TorProcess {
   TorProcess(SwitchConfig switch_config, SwitchCounters& counters, CustodyMemory& memory,
-             uint64_t seed, std::vector<Record>& records)
+             uint64_t seed, TimePoint now, std::vector<Record>& records)
       : config(std::move(switch_config)),
-        context(config, counters, seed, &memory),
-        router(context, records) {}
+        context(config, counters, seed, &memory, now),
+        router(context, records) {
+    // As Edge::Restore does, so that timestamps continue.
+    context.timestamp_origin = {};
+  }
 
   SwitchConfig config;
   SwitchContext context;
@@ -77,7 +80,7 @@ class RecallScenario {
   }
 
   // As `suvi apply` does: the hosts leave, and a ToR without state replaces the quiesced one.
-  void MoveEgress() {
+  void MoveEgress(bool does_ingress_crash) {
     for (HostPortIndex port = 0; port < kHostCount; ++port) {
       WritePackets(port, SIZE_MAX);
       SetConnected(port, false);
@@ -86,6 +89,7 @@ class RecallScenario {
       ASSERT_LT(period, 2000);
       RunPeriod(/*is_reliable=*/random_() % 2 == 0);
     }
+    if (does_ingress_crash) RestartIngress();
     AcceptPacket(random_() % kPrefixCount);
     RunPeriod(/*is_reliable=*/false);
     egress_.reset();
@@ -160,16 +164,16 @@ class RecallScenario {
 
   void RestartIngress() {
     ingress_.reset();
-    ingress_.emplace(MakeConfig(0), *ingress_counters_, ingress_memory_, random_(), to_egress_);
-    ingress_->context.now = now_;
+    ingress_.emplace(MakeConfig(0), *ingress_counters_, ingress_memory_, random_(), now_,
+                     to_egress_);
     ingress_->router.advertised = egress_->context.incarnation;
     ingress_->half.Restore();
   }
 
   void RestartEgress() {
     egress_.reset();
-    egress_.emplace(MakeConfig(1), *egress_counters_, *egress_memory_, random_(), to_ingress_);
-    egress_->context.now = now_;
+    egress_.emplace(MakeConfig(1), *egress_counters_, *egress_memory_, random_(), now_,
+                    to_ingress_);
     egress_->half.Restore({});
     for (HostPortIndex port = 0; port < kHostCount; ++port) SetConnected(port, is_connected_[port]);
   }
@@ -240,7 +244,8 @@ class RecallScenario {
   std::optional<TorProcess<Egress>> egress_;
 };
 
-void CheckRandomScenarios(bool moves_in_process, bool moves_tor = false) {
+void CheckRandomScenarios(bool moves_in_process, bool moves_tor = false,
+                          bool does_ingress_crash = false) {
   constexpr uint64_t kSeedCount = 300;
   size_t sealed_seed_count = 0;
   for (uint64_t seed = 0; seed < kSeedCount && !testing::Test::HasFailure(); ++seed) {
@@ -248,7 +253,7 @@ void CheckRandomScenarios(bool moves_in_process, bool moves_tor = false) {
     RecallScenario scenario(seed, moves_in_process);
     for (int step = 1; step <= 300; ++step) {
       scenario.RunRandomStep();
-      if (moves_tor && step % 100 == 0) scenario.MoveEgress();
+      if (moves_tor && step % 100 == 0) scenario.MoveEgress(does_ingress_crash);
     }
     scenario.Finish();
     EXPECT_EQ(scenario.written_numbers.size(), scenario.accepted_count);
@@ -265,6 +270,10 @@ TEST(RecallTest, EachPacketIsWrittenOnceAndInOrderWithoutANewProcess) {
 
 TEST(RecallTest, EachPacketIsWrittenOnceAndInOrderWhileTheTorMoves) {
   CheckRandomScenarios(/*moves_in_process=*/true, /*moves_tor=*/true);
+}
+
+TEST(RecallTest, EachPacketIsWrittenOnceAndInOrderIfItsSenderCrashesJustBeforeTheTorMoves) {
+  CheckRandomScenarios(/*moves_in_process=*/true, /*moves_tor=*/true, /*does_ingress_crash=*/true);
 }
 
 }  // namespace
