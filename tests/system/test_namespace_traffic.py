@@ -58,9 +58,7 @@ def test_each_call_during_an_attachment_fails_or_delivers(make_fabric: MakeFabri
             fabric.run("netns", "delete", 0)
 
 
-@pytest.mark.parametrize("host, rp_filter", [("0", 0), ("server-0", 0), pytest.param(
-    "0", 2, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                    reason="without its routes, the host would receive nothing"))])
+@pytest.mark.parametrize("host, rp_filter", [("0", 0), ("server-0", 0), ("0", 2), ("server-0", 1)])
 def test_each_call_during_a_deletion_fails_or_delivers(start_fabric, host: str,
                                                        rp_filter: int) -> None:
     # The sender is faster than its link.
@@ -75,6 +73,23 @@ def test_each_call_during_a_deletion_fails_or_delivers(start_fabric, host: str,
             wait_until(lambda: len(numbers) > 100)
             fabric.run("netns", "delete", 0)
         assert receive_numbers(receiver, len(numbers)) == numbers
+
+
+def test_deletion_leaves_the_reverse_path_filters_as_they_were(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric())
+    with create_namespace() as namespace:
+
+        def run_sysctl(*arguments: str) -> str:
+            return subprocess.check_output(["ip", "netns", "exec", namespace, "sysctl", *arguments],
+                                           text=True)
+
+        run_ip(namespace, "link add first type veth peer name second")
+        run_sysctl("net.ipv4.conf.all.rp_filter=2", "net.ipv4.conf.default.rp_filter=0",
+                   "net.ipv4.conf.first.rp_filter=1")
+        filters = run_sysctl("--all", "--pattern", r"\.rp_filter")
+        fabric.run("netns", "add", 0, "--attach", namespace)
+        fabric.run("netns", "delete", 0)
+        assert run_sysctl("--all", "--pattern", r"\.rp_filter") == filters
 
 
 @REQUIRES_STRACE

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <fstream>
+#include <ranges>
 
 #include "base/errors.h"
 #include "base/text_file.h"
@@ -13,8 +15,10 @@
 namespace suvi {
 namespace {
 
+constexpr std::string_view kDeviceDirectory = "/proc/sys/net/ipv4/conf";
+
 std::filesystem::path GetFilterPath(const std::string& device_name) {
-  return fmt::format("/proc/sys/net/ipv4/conf/{}/rp_filter", device_name);
+  return std::filesystem::path(kDeviceDirectory) / device_name / "rp_filter";
 }
 
 bool HasGateway(const std::vector<std::byte>& route) {
@@ -25,15 +29,12 @@ bool HasGateway(const std::vector<std::byte>& route) {
 
 SendBarrier::SendBarrier(const AddressPlan& addresses, HostLocation host, const TapRecord& record)
     : record_(record) {
-  const DeviceLocation location = FindRecordedDevice(record);
+  DeviceLocation location = FindRecordedDevice(record);
   if (location.index == 0) return;
+  namespace_file_ = std::move(location.namespace_file);
   try {
-    const NamespaceScope scope(location.namespace_file);
-    if (ReadTextFile(GetFilterPath("all")) != "0\n") return;
-    const std::filesystem::path path = GetFilterPath(FindDeviceName(record).value());
-    filter_text_ = ReadTextFile(path);
-    WriteTextFile(path, "0");
-    filter_path_ = path;
+    const NamespaceScope scope(namespace_file_);
+    DisableFilter(FindDeviceName(record).value());
     std::set<IpPrefix> sources = {{addresses.GetHostAddress(host), 32}};
     if (addresses.has_ipv6()) sources.insert(addresses.GetPortPrefix(host));
     SetBlockedSources(location.index, sources);
@@ -54,18 +55,42 @@ SendBarrier::SendBarrier(const AddressPlan& addresses, HostLocation host, const 
   }
 }
 
-SendBarrier::~SendBarrier() {
-  if (filter_path_.empty()) return;
-  try {
-    const DeviceLocation location = FindRecordedDevice(record_);
-    if (location.index == 0) return;
-    const NamespaceScope scope(location.namespace_file);
-    SetBlockedSources(location.index, {});
-    RouteSocket socket;
-    for (const auto& route : routes_) {
-      socket.SendRequest(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_APPEND | NLM_F_ACK, route);
+void SendBarrier::SetFilter(const std::string& device_name, const std::string& text) {
+  former_filters_.emplace_back(device_name, ReadTextFile(GetFilterPath(device_name)));
+  WriteTextFile(GetFilterPath(device_name), text);
+}
+
+// Linux applies the larger of a device's value and that of `all`. A change of `default` also
+// changes the devices that never had a value of their own, so it comes first.
+void SendBarrier::DisableFilter(const std::string& device_name) {
+  if (const std::string text = ReadTextFile(GetFilterPath("all")); text != "0\n") {
+    const auto raise_filter = [&](const std::string& name) {
+      if (std::stoi(ReadTextFile(GetFilterPath(name))) < std::stoi(text)) SetFilter(name, text);
+    };
+    raise_filter("default");
+    for (const auto& entry : std::filesystem::directory_iterator(kDeviceDirectory)) {
+      raise_filter(entry.path().filename());
     }
-    WriteTextFile(filter_path_, filter_text_);
+    SetFilter("all", "0");
+  }
+  SetFilter(device_name, "0");
+}
+
+SendBarrier::~SendBarrier() {
+  if (former_filters_.empty()) return;
+  try {
+    const NamespaceScope scope(namespace_file_);
+    if (const int device_index = FindRecordedDevice(record_).index) {
+      SetBlockedSources(device_index, {});
+      RouteSocket socket;
+      for (const auto& route : routes_) {
+        socket.SendRequest(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_APPEND | NLM_F_ACK, route);
+      }
+    }
+    for (const auto& [name, text] : former_filters_ | std::views::reverse) {
+      // The device may be gone.
+      std::ofstream(GetFilterPath(name)) << text;
+    }
   } catch (const std::exception& error) {
     PrintWarning(
         fmt::format("cannot restore the routes of {}: {}", record_.namespace_name, error.what()));

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "daemon/io/tap_record.h"
 #include "management/topology/topology.h"
 
@@ -13,19 +14,23 @@ namespace suvi {
 // netns add` restores the fabric's routes.
 class SendBarrier {
  public:
-  // Does nothing if the device is gone, or if the namespace filters all devices by reverse path,
-  // because it would then discard what it receives.
+  // Does nothing if the device is gone.
   SendBarrier(const AddressPlan& addresses, HostLocation host, const TapRecord& record);
-  // Restores the routes if the device still exists.
+  // Restores the filters, and the routes if the device still exists.
   ~SendBarrier();
   SendBarrier(const SendBarrier&) = delete;
   SendBarrier& operator=(const SendBarrier&) = delete;
 
  private:
+  // Without its routes, a device that filters by reverse path would discard what it receives. The
+  // other devices keep their filters.
+  void DisableFilter(const std::string& device_name);
+  void SetFilter(const std::string& device_name, const std::string& text);
+
   const TapRecord& record_;
-  // The device's rp_filter, and the text that it had. The path is empty if nothing has changed.
-  std::filesystem::path filter_path_;
-  std::string filter_text_;
+  FileDescriptor namespace_file_;
+  // Each changed rp_filter's device and former text, in the order of the changes.
+  std::vector<std::pair<std::string, std::string>> former_filters_;
   std::vector<std::vector<std::byte>> routes_;
 };
 
