@@ -15,7 +15,7 @@ Of 221 rows, 113 are fixed, 29 partly fixed, 61 open, 8 impossible and 10 no bug
 | PORTS-5 | On a device that existed before, a new MAC address waits behind the backlog | Fixed | `test_backlog_of_a_device_that_existed_before_restores_no_former_address`. Not rerun before Linux 6.6, or for an IPv6 host's silent change ([entry](bugs/existing-tap-device-delays-announcement.md)) |
 | PORTS-7 | On such a device, a socket loses packets beside a forwarded flood | Partly fixed | `FloodOfManyFlowsLeavesASocketsFrameOfAUsersDevicePausable`, `test_routed_flood_costs_a_slowed_socket_of_a_device_that_existed_before_no_packet`. Open if a bridged or tunneled flood fills the 262,144 frames of a slowed lane |
 | K10 | A host pauses within a datagram while it sends other fragments | Open | The timeout is now 500 ms. [A pause looks like a lone fragment](fragments-across-classes.md#limits), but no checked proof excludes every design |
-| FRAGMENTS-1 | A lone fragment makes a stream port spread later datagrams | Partly fixed | `DatagramsAreStillAwaitedAfterOneLoneFragment`. Open, and worse than in 0.5.0, beyond one in 5 s: `DatagramIsAwaitedAmidLoneFragments` ([entry](bugs/lone-fragment-ends-protection.md)) |
+| FRAGMENTS-1 | A lone fragment makes a stream port spread later datagrams | Partly fixed | `DatagramsAreStillAwaitedAfterOneLoneFragment`, `PausedDatagramStaysTogetherAmidLoneFragments`. Open, by reading, if that connection also writes other frames within the paused datagram ([entry](bugs/lone-fragment-ends-protection.md)) |
 | Lead | A TAP port spreads a datagram that its host wrote in one piece | Partly fixed | `DatagramOfAHostThatOtherQueuesBlockLeavesWhole`, `OutageOfThePortDoesNotExpireADatagram`. Open if the host is blocked for over 5 s: `DatagramOfAHostThatIsBlockedForOverFiveSecondsLeavesWhole` ([entry](bugs/outage-expires-datagram.md)) |
 | HOSTS-10 | A paused rail costs a server's fragmented datagram | Open | A second model refuted the proof that no design avoids it. `test_paused_rail_loses_no_fragmented_datagram` ([entry](bugs/paused-rail-spreads-datagram.md)) |
 | HOSTS-4 | A moved `taps` device drops its first packets | Partly fixed | `test_device_that_is_moved_up_keeps_its_first_packets_and_regains_its_qdiscs`. Open beside a paused ToR ([entry](bugs/moved-device-drops-first-packets.md)) |

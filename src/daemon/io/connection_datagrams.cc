@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/wire/fragment.h"
+#include "daemon/io/frame_cursor.h"
 #include "daemon/io/open_datagrams.h"
 
 namespace suvi {
@@ -21,7 +22,39 @@ size_t GetOffset(IpPacket fragment) {
          (LoadInteger<uint16_t>(&fragment.bytes()[offsetof(iphdr, frag_off)]) & IP_OFFMASK);
 }
 
+// Whether the frames of `stream` are only some fragments of one datagram.
+bool EndsWithinDatagram(Bytes stream, uint64_t hash) {
+  size_t size = 0;
+  size_t total_size = SIZE_MAX;
+  FrameCursor cursor{stream};
+  for (cursor.FindFrame(); cursor.HasFrame(); cursor.FindFrame()) {
+    const std::optional<IpPacket> packet = ParseIpFrame(cursor.TakeFrame());
+    if (!packet || !packet->is_fragment() || FragmentInfo(*packet).datagram_hash != hash)
+      return false;
+    size += packet->payload().size();
+    if (!packet->has_more_fragments()) total_size = GetOffset(*packet) + packet->payload().size();
+  }
+  return size < total_size;
+}
+
 }  // namespace
+
+bool ConnectionDatagrams::HasBudget(TrafficClass connection, TimePoint now) const {
+  return refill_times_[connection] <= now + kTimeoutRefillInterval;
+}
+
+bool ConnectionDatagrams::MustDefer(TrafficClass connection, IpPacket fragment, TimePoint now,
+                                    const std::function<std::vector<uint8_t>()>& peek_input) {
+  std::optional<TimePoint>& deferral_time = deferral_times_[connection];
+  const uint64_t hash = FragmentInfo(fragment).datagram_hash;
+  if (HasBudget(connection, now) || now - deferral_time.value_or(now) >= kFragmentTimeout ||
+      FindDatagram(connection, hash) != datagrams_.end() ||
+      !EndsWithinDatagram(peek_input(), hash)) {
+    return false;
+  }
+  deferral_time = deferral_time.value_or(now);
+  return true;
+}
 
 // A connection waits only for a datagram that has been overtaken more than all of its own.
 TrafficClass ConnectionDatagrams::FindAwaitedConnection(TrafficClass connection, IpPacket fragment,
@@ -65,6 +98,7 @@ void ConnectionDatagrams::RecordFrame(TrafficClass connection, std::optional<IpP
     if (fragment && datagram.destination == destination)
       ++(is_own ? datagram.own_fragment_count : datagram.overtaking_count);
   }
+  deferral_times_[connection].reset();
   if (!fragment) return;
   const FragmentInfo info(*fragment);
   const auto datagram = FindDatagram(connection, info.datagram_hash);
@@ -106,7 +140,9 @@ void ConnectionDatagrams::Reopen(TrafficClass connection, IpPacket fragment, siz
 
 bool ConnectionDatagrams::Expire(TrafficClass connection, bool has_unread_frame, TimePoint now) {
   TimePoint& refill_time = refill_times_[connection];
-  const bool has_budget = refill_time <= now + kTimeoutRefillInterval;
+  const bool has_budget = HasBudget(connection, now);
+  // Deferred frames continue no listed datagram.
+  has_unread_frame &= !deferral_times_[connection];
   bool has_ended_wait = false;
   for (Datagram& datagram : datagrams_) {
     if (datagram.connection != connection || datagram.state == State::kTimedOut) continue;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/traffic_class.h"
@@ -16,6 +17,9 @@ namespace suvi {
 //
 // Invariant: other connections put at most kMaxOvertakingCount fragments between two of a datagram
 // that its connection continues. Connections are named by their class.
+//
+// The others do not wait for a connection that leaves many datagrams incomplete. The port instead
+// begins such a connection's datagram only once the host has written all of it, or something else.
 class ConnectionDatagrams {
  public:
   // With none, a connection that always has an open datagram would stop the others.
@@ -27,6 +31,10 @@ class ConnectionDatagrams {
                                                    size_t destination) const;
   // Whether `fragment` is of an open datagram of `connection`, and within its greatest size.
   [[nodiscard]] bool IsContinuation(TrafficClass connection, IpPacket fragment);
+  // Whether the port must leave `fragment`, the next frame of `connection`, for a later batch.
+  // `peek_input` returns the connection's stream from that frame on.
+  [[nodiscard]] bool MustDefer(TrafficClass connection, IpPacket fragment, TimePoint now,
+                               const std::function<std::vector<uint8_t>()>& peek_input);
   // For each frame that the port takes. `fragment` is empty unless that is an IPv4 fragment.
   void RecordFrame(TrafficClass connection, std::optional<IpPacket> fragment, size_t destination,
                    TimePoint now);
@@ -60,11 +68,14 @@ class ConnectionDatagrams {
 
   std::vector<Datagram>::iterator FindDatagram(TrafficClass connection, uint64_t hash);
   void AddDatagram(const Datagram& datagram);
+  [[nodiscard]] bool HasBudget(TrafficClass connection, TimePoint now) const;
 
   // By the time of their latest fragment.
   std::vector<Datagram> datagrams_;
   // Each connection has a token bucket of two timeouts, which is full again at this time.
   PerClass<TimePoint> refill_times_ = {};
+  // Since when MustDefer has kept each connection's next frame back.
+  PerClass<std::optional<TimePoint>> deferral_times_;
 };
 
 }  // namespace suvi

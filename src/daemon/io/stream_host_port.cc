@@ -489,6 +489,17 @@ void StreamHostPort::FindOpenDatagrams() {
   }
 }
 
+std::vector<uint8_t> StreamHostPort::Input::PeekStream() const {
+  std::vector<uint8_t> stream(buffer.stream().begin(), buffer.stream().end());
+  if (!is_open()) return stream;
+  // That takes a largest datagram with the headers of its fragments.
+  stream.resize(buffer.size() + 2 * kMaxFrameSize);
+  const ssize_t size =
+      recv(connections.front().socket.get(), &stream[buffer.size()], 2 * kMaxFrameSize, MSG_PEEK);
+  stream.resize(buffer.size() + std::max<ssize_t>(size, 0));
+  return stream;
+}
+
 StreamHostPort::Input* StreamHostPort::KeepFragmentOrder(Input& input) {
   std::optional<IpPacket> fragment = ParseIpv4Fragment(input.buffer.PeekFrame());
   if (!datagrams_) {
@@ -502,6 +513,11 @@ StreamHostPort::Input* StreamHostPort::KeepFragmentOrder(Input& input) {
     return &GetInput(
         datagrams_->FindAwaitedConnection(reader.traffic_class, *fragment, get_destination()));
   };
+  if (fragment && datagrams_->MustDefer(input.traffic_class, *fragment, batch_time_,
+                                        [&] { return input.PeekStream(); })) {
+    input.is_yielding = true;
+    return nullptr;
+  }
   Input* source = fragment ? find_awaited(input) : &input;
   if (source != &input) {
     // A pause does not keep back the rest of a datagram that comes next, which has a bounded size.

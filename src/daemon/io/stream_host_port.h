@@ -93,6 +93,8 @@ class StreamHostPort final : public HostPortIo {
       return (readable_classes & GetClassBit(frame_class)) == 0 || is_yielding;
     }
     [[nodiscard]] size_t GetUnreadSize() const;
+    // The buffer's bytes, and the first that follow them in the socket.
+    [[nodiscard]] std::vector<uint8_t> PeekStream() const;
 
     FrameBuffer buffer;
     size_t remaining_read_size = 0;
@@ -100,7 +102,7 @@ class StreamHostPort final : public HostPortIo {
     // Of the last frame.
     TrafficClass frame_class;
     bool is_polled = false;
-    // Its next frame is a fragment that waits for another input's.
+    // Its next frame is a fragment that waits for another input's, or for the rest of its datagram.
     bool is_yielding = false;
     TimePoint read_time;
     // For OpenFile, after a failure.

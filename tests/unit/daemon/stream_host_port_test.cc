@@ -137,14 +137,25 @@ class TwoConnectionsTest : public StreamHostPortTest {
   }
 
   // The bulk connection pauses within a datagram, beside a backlog of the other connection.
-  // Returns the number of fragments that pass the datagram.
+  // Returns the most fragments that come between two of the datagram.
   size_t MeasurePausedDatagram(uint16_t id, Duration time) {
+    std::vector<uint16_t> ids;
+    const auto read_ids = [&] {
+      std::ranges::copy(ReadIds(kAllClasses, time), back_inserter(ids));
+    };
     SendFragments(bulk_client_, 8, id, 0, 1);
-    ReadIds(kAllClasses, time);
+    read_ids();
     SendOtherDatagrams();
-    const size_t distance = ReadIds(kAllClasses, time).size();
+    read_ids();
     SendFragments(bulk_client_, 8, id, 1);
-    ReadIds(kAllClasses, time);
+    read_ids();
+    EXPECT_EQ(std::ranges::count(ids, id), kFragmentCount);
+    size_t distance = 0;
+    for (auto last = std::ranges::find(ids, id), next = last;
+         last != ids.end() && (next = std::find(last + 1, ids.end(), id)) != ids.end();
+         last = next) {
+      distance = std::max<size_t>(distance, next - last - 1);
+    }
     return distance;
   }
   // Takes 500 ms.
@@ -218,7 +229,7 @@ TEST_F(TwoConnectionsTest, WaitsForIncompleteDatagramsDoNotFollowEachOther) {
     ReadIds(kAllClasses, time);
     SendOtherDatagrams();
     ReadIds(kAllClasses, time);
-    ASSERT_EQ(port.GetMaxUnreadSize() > 0, round < 4) << round;
+    ASSERT_EQ(std::ranges::count(dscp_values_, 0) < 30 * (round + 1), round < 4) << round;
   }
 }
 
@@ -239,13 +250,22 @@ TEST_F(TwoConnectionsTest, DatagramsAreAwaitedAgainOnceTheLoneFragmentsHaveEnded
   }
 }
 
-using TwoConnectionsKnownIssueTest = TwoConnectionsTest;
+TEST_F(TwoConnectionsTest, PausedDatagramStaysTogetherAmidLoneFragments) {
+  for (uint16_t second = 0; second < 20; ++second) {
+    const Duration time = std::chrono::seconds(second);
+    ExpireLoneFragment(50 + second, time);
+    EXPECT_LE(MeasurePausedDatagram(100 + second, time + std::chrono::milliseconds(500)), 8);
+    ASSERT_EQ(port.GetMaxUnreadSize(), 0);
+  }
+}
 
-TEST_F(TwoConnectionsKnownIssueTest, DatagramIsAwaitedAmidLoneFragments) {
+TEST_F(TwoConnectionsTest, DeferredFragmentDelaysNoLaterFrameOfItsConnection) {
   for (uint16_t second = 0; second < 2; ++second)
     ExpireLoneFragment(50 + second, std::chrono::seconds(second));
-  const size_t distance = MeasurePausedDatagram(100, std::chrono::seconds(2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(distance, 8), "distance");
+  SendFragments(bulk_client_, 8, 100, 0, 1);
+  EXPECT_THAT(ReadIds(kAllClasses, std::chrono::seconds(2)), testing::IsEmpty());
+  SendFragments(bulk_client_, 8, 101);
+  EXPECT_THAT(ReadIds(kAllClasses, std::chrono::seconds(2)), ElementsAre(100, 101, 101, 101));
 }
 
 TEST_F(TwoConnectionsTest, DatagramsWithOneIdentificationDoNotInterleave) {
