@@ -10,6 +10,7 @@ Figures are from four cores of a shared Zen 5 virtual machine. Unless they say o
 |---|---|
 | *Storage* | `small` slowed down 8 times: 90 Mbit/s, 8 ms probes, storage at 80% |
 | *Swing* | 4 pods of `reference` in real time |
+| *Main job* | The swing on `reference`, slowed down 5 times |
 | *Probes* | `reference` slowed down 8 times, with the equivalent of 25 ms probes, `uniform` at 50% |
 
 ## One code address for all switches
@@ -33,5 +34,30 @@ An aggregation switch of `small` spent 35 µs in user space on a batch of 18 pac
 | A server that forks the switches | They would lose their command lines, and share the stack protector's value |
 | A second start of the C library from `main` | Its thread storage, `rseq` area and tunables would point into the first image |
 
-The entry point now moves the program with `mremap` before the C library starts. The address has 33 random bits, against the kernel's 28. A switch that has died gets an address of its own, so that crashes cannot be used to guess one. **Costs:** an address that leaks from one switch holds for the others of its machine, as among the
+The entry point now moves the program with `mremap` before the C library starts. A switch that has died gets an address of its own, so that crashes cannot be used to guess one. **Costs:** an address that leaks from one switch holds for the others of its machine, as among the
 forked workers of a server; and `gdb` takes the old address from the kernel's copy of the auxiliary vector.
+
+## The code on two shared huge pages
+
+A switch wakes with an empty TLB, and its hot functions lie on about a hundred pages. The entry point now aligns the address to 2 MB and calls `MADV_COLLAPSE` for the first 4 MB, in which the link order puts the switch's code and the C library. The page cache has them once for the machine.
+
+| CPU time | Storage | Probes | Main job |
+|---|---|---|---|
+| All 17 MB on a tmpfs with huge pages | -1.8% | -1.1% | |
+| 4 MB, without the C library: CMake had dropped `-lc` as implicit | -0.4% | -1.6% | |
+| **4 MB with it** | -1.3% | | -1.3% |
+
+It needs a file system with huge pages in its cache, or `CONFIG_READ_ONLY_THP_FOR_FS`; otherwise the call fails and nothing changes. The alignment leaves the address 25 random bits. The kernel gives a program 28, or 19 if it aligns it. A switch's resident file pages stay at about 4 MB.
+
+## System calls for datagrams
+
+| CPU time | Probes | Main job | Storage |
+|---|---|---|---|
+| `syscall` instead of glibc's cancellation wrappers, for the sleep, the poll, sends and receives | -0.3% | +0.3% | |
+| No clock reading after each send | -0.1% | | |
+| One `sendmmsg`, with copies of the datagrams up to 2 KB; a larger one is gathered, and ends the call | 0.0% | -0.7% | |
+| With copies up to 8 KB | -1.0% | -0.5% | |
+| With copies of all, in a buffer of 64 KB | -1.3% | -1.3% | -0.3% |
+| **With copies up to 32 KB** | -0.9% | -1.0% | |
+
+A saturated fabric with datagrams of 60 KB changed by +0.7% in the last row, which one pair of runs does not resolve. **Wrong guess:** that the wrappers cost the 1% that the profile shows for them. They are only the first code to run after the kernel has returned.

@@ -34,7 +34,9 @@ if(SUVI_STATIC_SWITCH)
   list(JOIN archives "," archives)
   list(JOIN switch_STATIC_LIBRARIES "," libraries)
   target_sources(suvi-switch PRIVATE $<TARGET_OBJECTS:static_fmt>)
-  target_link_libraries(suvi-switch PRIVATE "$<LINK_GROUP:RESCAN,${archives},${libraries}>")
+  # In this order, the code that runs for each batch lies within kHotCodeSize of code_address.cc.
+  target_link_libraries(suvi-switch PRIVATE
+    "$<LINK_GROUP:RESCAN,${archives}>" "$<LINK_GROUP:RESCAN,-l:libm.a,-l:libc.a,${libraries}>")
   # GNU ld warns about getpwnam, which libgpg-error calls only to expand "~" in a file name.
   target_link_options(suvi-switch PRIVATE -static-pie -Wl,--gc-sections)
   if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")

@@ -11,9 +11,12 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "daemon/huge_page_heap.h"
+
 // NOLINTBEGIN(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,performance-no-int-to-ptr)
 extern "C" {
 [[gnu::visibility("hidden")]] extern const Elf64_Ehdr __ehdr_start;
+[[gnu::visibility("hidden")]] extern const char etext[];
 [[gnu::visibility("hidden")]] extern const char _end[];
 }
 
@@ -21,9 +24,11 @@ namespace suvi {
 namespace {
 
 constexpr uintptr_t kPageSize = 4096;
-// 33 random bits, where the kernel's default has 28.
-constexpr uintptr_t kMinAddress = uintptr_t{1} << 45;
-constexpr uintptr_t kAddressRange = uintptr_t{1} << 45;
+// 25 random bits. The kernel's default has 28, and 19 for what it aligns to a huge page.
+constexpr uintptr_t kMinAddress = uintptr_t{1} << 40;
+constexpr uintptr_t kAddressRange = uintptr_t{1} << 46;
+// The linker puts the switch's own code and the C library first; see CMakeLists.txt.
+constexpr size_t kHotCodeSize = 2 * kHugePageSize;
 
 uintptr_t RoundUpToPage(uintptr_t size) { return (size + kPageSize - 1) / kPageSize * kPageSize; }
 uintptr_t GetProgramAddress() { return reinterpret_cast<uintptr_t>(&__ehdr_start); }
@@ -46,7 +51,18 @@ uintptr_t ParseAddress(const char* setting) {
   }
   uintptr_t seed = 0;
   while (*setting != '\0') seed = 10 * seed + (*setting++ - '0');
-  return kMinAddress + seed * kPageSize % kAddressRange;
+  return kMinAddress + seed * kHugePageSize % kAddressRange;
+}
+
+// Calls `visit` with each loaded segment, and the offset of its first page.
+template <typename Visitor>
+void ForEachSegment(Visitor visit) {
+  const auto* segments =
+      reinterpret_cast<const Elf64_Phdr*>(GetProgramAddress() + __ehdr_start.e_phoff);
+  for (size_t index = 0; index < __ehdr_start.e_phnum; ++index) {
+    const Elf64_Phdr& segment = segments[index];
+    if (segment.p_type == PT_LOAD) visit(segment.p_vaddr / kPageSize * kPageSize, segment);
+  }
 }
 
 // The old mapping stays usable after a failure, because the writable segment is the last.
@@ -56,20 +72,22 @@ bool MapProgram(uintptr_t address) {
                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1) != address) {
     return false;
   }
-  const auto* segments =
-      reinterpret_cast<const Elf64_Phdr*>(GetProgramAddress() + __ehdr_start.e_phoff);
-  for (size_t index = 0; index < __ehdr_start.e_phnum; ++index) {
-    if (segments[index].p_type != PT_LOAD) continue;
-    const uintptr_t offset = segments[index].p_vaddr / kPageSize * kPageSize;
-    const size_t size = RoundUpToPage(segments[index].p_vaddr + segments[index].p_filesz) - offset;
-    if (CallKernel(SYS_mremap, GetProgramAddress() + offset, size, size,
-                   MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP,
-                   address + offset) != address + offset) {
-      CallKernel(SYS_munmap, address, GetProgramSize());
-      return false;
-    }
-  }
-  return true;
+  bool is_mapped = true;
+  ForEachSegment([&](uintptr_t offset, const Elf64_Phdr& segment) {
+    const size_t size = RoundUpToPage(segment.p_vaddr + segment.p_filesz) - offset;
+    is_mapped = is_mapped && CallKernel(SYS_mremap, GetProgramAddress() + offset, size, size,
+                                        MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP,
+                                        address + offset) == address + offset;
+  });
+  if (!is_mapped) CallKernel(SYS_munmap, address, GetProgramSize());
+  return is_mapped;
+}
+
+// Where the file system has huge pages, all switches share two. They must lie within one mapping,
+// so the relocations before the code join that.
+void CollapseHotCode() {
+  CallKernel(SYS_mprotect, GetProgramAddress(), kHotCodeSize, PROT_READ | PROT_EXEC);
+  CallKernel(SYS_madvise, GetProgramAddress(), kHotCodeSize, kMadviseCollapse);
 }
 
 // `stack` is the process's initial one: the arguments, the environment and the auxiliary vector.
@@ -80,7 +98,11 @@ bool MapProgram(uintptr_t address) {
 
 // Runs at the new address.
 [[noreturn]] void FinishMove(const uintptr_t* stack, uintptr_t old_address) {
-  CallKernel(SYS_munmap, old_address, GetProgramSize());
+  // The kernel may have put the vDSO between two segments.
+  ForEachSegment([&](uintptr_t offset, const Elf64_Phdr& segment) {
+    CallKernel(SYS_munmap, old_address + offset, segment.p_vaddr + segment.p_memsz - offset);
+  });
+  if (reinterpret_cast<uintptr_t>(etext) >= GetProgramAddress() + kHotCodeSize) CollapseHotCode();
   StartCLibrary(stack);
 }
 

@@ -13,6 +13,7 @@
 #include "base/file_descriptor.h"
 #include "base/memory_map.h"
 #include "core/custody/custody_interface.h"
+#include "daemon/huge_page_heap.h"
 #include "daemon/io/memory_budget.h"
 #include "daemon/io/spare_space.h"
 
@@ -88,8 +89,6 @@ class CustodyFile final : public CustodyMemory {
   }
 
  private:
-  // MADV_COLLAPSE of Linux 6.1, which glibc defines from 2.37 on.
-  static constexpr int kMadviseCollapse = 25;
   static constexpr size_t kMinSpareSize = 1 << 30;
   static constexpr size_t kSpaceFactor = 8;
 

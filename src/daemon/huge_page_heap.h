@@ -6,6 +6,9 @@
 
 namespace suvi {
 
+// MADV_COLLAPSE of Linux 6.1, which glibc defines from 2.37 on.
+inline constexpr int kMadviseCollapse = 25;
+
 // Returns the heap size for a switch's tables and the lowest slots of its pools. It is zero
 // if those of a fabric of `rack_count` racks could take over a quarter of `memory_size` bytes.
 size_t ChooseHugePageHeapSize(bool is_tor, size_t rack_count, size_t memory_size);
