@@ -14,6 +14,11 @@ inline Duration GetMaxStepCpuTime(Duration probe_period) {
   return std::max<Duration>(probe_period / 4, std::chrono::milliseconds(2));
 }
 
+// Runs `function` in a child process that shares the caller's memory, and waits for its exit.
+// Returns false if there is no child. For the watched thread of a HangDetector, which meanwhile
+// hangs only if the child sleeps.
+bool RunChildProcess(int (*function)(void*), void* argument);
+
 // Lets another thread tell whether the *watched* thread, which constructs the object, hangs or only
 // waits for a core. Without progress, the first sleeps or uses CPU time, and the second does
 // neither. Only the kernel knows that, so the detector reads the thread's CPU clock and its status
@@ -39,6 +44,7 @@ class HangDetector {
     std::optional<uint64_t> sleep_count;
   };
 
+  [[nodiscard]] TimePoint GetProgressTime() const;
   // Returns how often the thread has slept, or nothing unless it is runnable.
   [[nodiscard]] std::optional<uint64_t> ReadSleepCount() const;
 

@@ -1,20 +1,18 @@
 #include "daemon/holder/accept_process.h"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/file.h>
 #include <sys/socket.h>
-#include <sys/wait.h>
 
 #include <csignal>
 
+#include "daemon/hang_detector.h"
 #include "daemon/io/descriptor_passing.h"
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {
 namespace {
 
-constexpr size_t kStackSize = 64 << 10;
 // Of 1 ms each, while the user's other processes have too many descriptors in queues.
 constexpr int kMaxSendAttempts = 5000;
 constexpr std::array<uint8_t, 1> kToken{};
@@ -77,10 +75,7 @@ std::optional<AcceptResult> AcceptInChildProcess(
   AcceptResult result;
   ChildContext context{
       listener, sender, channels, message, static_cast<unsigned>(lock_file.get()), result.is_held};
-  std::vector<uint8_t> stack(kStackSize);
-  const pid_t pid = clone(RunChild, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK, &context);
-  if (pid < 0) return std::nullopt;
-  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, __WALL));
+  if (!RunChildProcess(RunChild, &context)) return std::nullopt;
   result.socket = ReceiveDescriptor(receiver);
   return result;
 }

@@ -52,6 +52,25 @@ TEST(HangDetectorTest, RunnableThreadDoesNotHang) {
   EXPECT_FALSE(IsFoundHung([] {}, 1000s, 20ms));
 }
 
+// Whether a thread is found hung within `duration`, while it waits for children that run `step` for
+// 20 ms each.
+bool IsParentFoundHung(void (*step)(), Duration duration) {
+  const auto run_child = [](void* argument) {
+    const TimePoint end_time = GetMonotonicTime() + 20ms;
+    while (GetMonotonicTime() < end_time) (*static_cast<void (**)()>(argument))();
+    return 0;
+  };
+  return IsFoundHung([&] { ASSERT_TRUE(RunChildProcess(run_child, &step)); }, 1000s, duration);
+}
+
+TEST(HangDetectorTest, ThreadThatWaitsForARunnableChildDoesNotHang) {
+  EXPECT_FALSE(IsParentFoundHung([] {}, 100ms));
+}
+
+TEST(HangDetectorTest, ThreadThatWaitsForASleepingChildHangs) {
+  EXPECT_TRUE(IsParentFoundHung([] { usleep(5000); }, 30s));
+}
+
 // Its neighbors leave it within 10 periods if its heartbeats end within 5. The thread spins for the
 // CPU time that it gets in those, and the elapsed time is an argument.
 bool IsBusyLoopFoundInTime(int switches_per_core) {
