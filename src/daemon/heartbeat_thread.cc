@@ -163,11 +163,8 @@ void HeartbeatThread::Run() {
 
 TimePoint HeartbeatThread::GetKeepaliveTime() {
   const Duration period = state().probe_period.Get();
-  const TimePoint late_time = state().late_time.Get();
-  // The batch that last sent probes began at most two periods before late_time.
-  const TimePoint probe_time = late_time == kNever ? kDistantPast : late_time - 2 * period;
   const Duration interval = std::max(state().hold_timeout / 4, period);
-  return std::max(run_time_, probe_time + interval) + interval;
+  return std::max(run_time_, state().probe_time.Get() + interval) + interval;
 }
 
 void HeartbeatThread::SleepUntil(TimePoint deadline) {

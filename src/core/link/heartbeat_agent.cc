@@ -75,13 +75,13 @@ void HeartbeatAgent::UpdateKeys() {
 
 void HeartbeatAgent::BeginRun(TimePoint now) {
   UpdateKeys();
-  const TimePoint previous_run_time = std::exchange(now_, now);
+  previous_run_time_ = std::exchange(now_, now);
   period_ = state_.probe_period.Get();
   is_alive_.reset();
   const TimePoint late_time = state_.late_time.Get();
   if (std::exchange(late_time_, late_time) != late_time) {
-    // The batch that sent probes began two periods before late_time, and ended after the last run.
-    probe_time_ = std::max(late_time - 2 * period_, previous_run_time);
+    // The batch that sent probes has ended after the last run.
+    probe_time_ = std::max(state_.probe_time.Get(), previous_run_time_);
   }
   if (state_.is_suspended) late_end_time_ = kDistantPast;
   if (now < late_time || state_.is_suspended) return;
@@ -144,6 +144,7 @@ void HeartbeatAgent::RecordHeartbeat(PortIndex port, const Heartbeat& heartbeat,
   link.session_arrival_time.Advance(arrival_time);
   if (state_.is_suspended || (!heartbeat.is_late && !IsLate())) return;
   link.late_arrival_time.Advance(arrival_time);
+  peer.has_request |= heartbeat.is_late;
   if (!has_echo || heartbeat.echo_delay == kMaxHeartbeatEchoDelay) return;
   const Duration elapsed = std::max(arrival_time - send_time, Duration::zero());
   const Duration delay = std::min<Duration>(microseconds(heartbeat.echo_delay), elapsed);
@@ -167,11 +168,23 @@ TimePoint HeartbeatAgent::FinishRun() {
   if (std::exchange(has_update_, false)) {
     state_.update_count.Add();
     // Further input waits for that run, so no flood can keep the agent busy.
-    deadline = std::min(deadline, round_time_);
+    if (now_ - previous_run_time_ < period_ / 2) deadline = std::min(deadline, now_ + period_ / 2);
   }
-  if (state_.wake_time.Get() > now_) return deadline;
   // wake_time announces only the first event.
-  return std::min({deadline, late_time_ > now_ ? late_time_ : kNever, round_time_});
+  if (state_.wake_time.Get() <= now_)
+    deadline = std::min({deadline, late_time_ > now_ ? late_time_ : kNever, round_time_});
+  // A request must not wait for longer.
+  return deadline == kNever ? kNever : std::min(deadline, now_ + period_);
+}
+
+TimePoint HeartbeatAgent::GetOverdueTime(PortIndex port) const {
+  const LinkHeartbeatState& link = state_.links[port];
+  const TimePoint demand_time = link.demand_time.Get();
+  const Duration timeout = (kHeartbeatPeriods + 1) * period_;
+  // See LinkMonitor::AcceptHeartbeat.
+  const TimePoint announced_time =
+      std::min(link.late_arrival_time.Get() + timeout, demand_time + kHeartbeatPeriods * period_);
+  return std::max({demand_time, announced_time, link.progress_time.Get() + timeout});
 }
 
 bool HeartbeatAgent::AreLocalNeighborsTimely() const {
@@ -197,14 +210,24 @@ TimePoint HeartbeatAgent::ServeLink(PortIndex port, bool is_round_due) {
     return peer.next_stream_time;
   }
   peer.next_stream_time = kNever;
-  const bool is_late = IsLate() || now_ - link.late_arrival_time.Get() < GetDeadInterval();
-  if (!is_late || link.session_tag.Get() == 0) return kNever;
-  // At the start, and after a loss, the link sends and is read in each period.
-  const TimePoint overdue_time = link.progress_time.Get() + (kHeartbeatPeriods + 1) * period_;
-  if (is_round_due || (overdue_time <= now_ && IsDue(peer.send_time + period_))) {
+  if (link.session_tag.Get() == 0) return kNever;
+  if (!IsRequesting(port)) {
+    if (peer.has_request) {
+      if (!IsSwitchAlive()) return now_ + period_;
+      SendHeartbeat(port, 1);
+    }
+    // Before late_time, wake_time covers the demand.
+    return IsLate() && now_ >= late_time_ ? link.demand_time.Get() : kNever;
+  }
+  // At the start, and after a loss, the link sends in each period.
+  const TimePoint overdue_time = GetOverdueTime(port);
+  const bool is_first = IsDue(peer.send_time + (kHeartbeatPeriods + 1) * period_);
+  if (is_first || ((is_round_due || overdue_time <= now_) && IsDue(peer.send_time + period_))) {
     if (!IsSwitchAlive()) return now_ + period_;
     SendHeartbeat(port, 1);
   }
+  const bool expects_answer = overdue_time <= now_ && now_ < overdue_time + 2 * period_;
+  if (expects_answer) return now_ + period_ / 2;
   return std::min(round_time_, std::max(overdue_time, peer.send_time + period_));
 }
 
@@ -256,9 +279,10 @@ void HeartbeatAgent::SendHeartbeat(PortIndex port, size_t copy_count) {
   peer.sent_offset =
       std::max<uint64_t>(peer.sent_offset + 1, (now_ - start_time_) / microseconds(1));
   peer.send_time = now_;
+  peer.has_request = false;
   const Duration delay = now_ - peer.receive_time;
   HeartbeatBytes bytes = WriteHeartbeat(config_.ports[port].neighbor_port,
-                                        {.is_late = IsLate(),
+                                        {.is_late = IsRequesting(port),
                                          .is_unanswered = peer.next_stream_time != kNever,
                                          .session_tag = link.session_tag.Get(),
                                          .timestamp = origin_ + peer.sent_offset,

@@ -22,8 +22,9 @@ class HeartbeatPorts {
 // Shows a switch's neighbors that it is alive, wherever its probes cannot. It does no I/O and reads
 // no clock, and its driver runs it apart from the batches; see journal/heartbeat.md.
 //
-//   While the batches of either end are late, a link has a heartbeat in each direction every
-//   kHeartbeatPeriods. These keep it up, but only a probe brings it back.
+//   A switch with late batches sends a *request* every kHeartbeatPeriods on each link that would
+//   soon go down otherwise, and the neighbor answers each. These keep the link up, but only a probe
+//   brings it back.
 //
 //   A link that has long had no echo gets a stream of heartbeats, with or without a session. These
 //   tell a lossy link or a starting switch from a cut, and only defer or end the link's removal.
@@ -60,6 +61,8 @@ class HeartbeatAgent {
     // The last timestamp that was sent, without origin_.
     uint64_t sent_offset = 0;
     TimePoint send_time = kDistantPast;
+    // A request has arrived since then.
+    bool has_request = false;
     // What the next heartbeat echoes.
     uint64_t received_timestamp = 0;
     TimePoint receive_time = kDistantPast;
@@ -85,6 +88,11 @@ class HeartbeatAgent {
   void RecordHeartbeat(PortIndex port, const Heartbeat& heartbeat, TimePoint arrival_time);
   // Sends what is due on the link, and returns when it needs the next run.
   TimePoint ServeLink(PortIndex port, bool is_round_due);
+  [[nodiscard]] bool IsRequesting(PortIndex port) const {
+    return IsLate() && IsDue(state_.links[port].demand_time.Get());
+  }
+  // From then on, the link goes down within two periods unless a heartbeat arrives.
+  [[nodiscard]] TimePoint GetOverdueTime(PortIndex port) const;
   [[nodiscard]] TimePoint GetStreamStartTime(PortIndex port) const;
   // Returns the copies in one period that the underlay has room for.
   double UpdateStreamLimit(PortIndex port);
@@ -99,6 +107,7 @@ class HeartbeatAgent {
   const uint64_t origin_;
   const TimePoint start_time_;
   TimePoint now_ = kDistantPast;
+  TimePoint previous_run_time_ = kDistantPast;
   Duration period_;
   // HeartbeatState::late_time at the last run, and when probes last left at the earliest.
   TimePoint late_time_ = kNever;

@@ -12,7 +12,7 @@ namespace suvi {
 // Stands for an event that has not occurred. Unlike TimePoint::min(), it can be subtracted.
 inline constexpr TimePoint kDistantPast{Duration::min() / 4};
 
-// A late switch sends a heartbeat on each link this often.
+// A late switch sends a heartbeat this often on each link that needs them.
 inline constexpr int kHeartbeatPeriods = 2;
 
 struct SharedTime : SharedValue<TimePoint> {
@@ -32,6 +32,8 @@ struct LinkHeartbeatState {
   SharedValue<bool> is_disabled;
   // The probes' echoes show that the neighbor received this switch at about this time.
   SharedTime echo_time;
+  // From then on the link needs heartbeats, if the batches are late.
+  SharedTime demand_time;
 
   // The agent writes these. The first three are evidence for LinkExpiry: when an authentic
   // heartbeat last arrived, when a new one of the current session did, and the newest of this
@@ -68,6 +70,8 @@ struct HeartbeatState {
   SharedValue<Duration> probe_period;
   // The newest entry is in force.
   SharedRing<FabricKeys, 2> keys;
+  // The start of the batch that has last sent a period's probes.
+  SharedTime probe_time;
   // The batches are late unless one has started the next probe period and has finished by then.
   SharedValue<TimePoint> late_time;
   // When an agent without a deadline of its own must run. In a healthy fabric it never comes.

@@ -203,6 +203,33 @@ TEST(HeartbeatTest, LateSwitchesSendOneOnEachLinkInTwoPeriodsAndThenStop) {
   EXPECT_EQ(count, 0);
 }
 
+// Returns the heartbeats that one gap of `duration` between the batches of tor-0-0 causes.
+size_t CountHeartbeatsOfOneGap(Duration duration) {
+  TestFabric fabric(BuildTestClos());
+  fabric.WaitUntilConverged();
+  fabric.RunFor(100ms);
+  size_t count = 0;
+  fabric.SetDatagramFilter([&](DatagramTrain& train) { count += IsHeartbeat(train.bytes); });
+  const WireService& service = fabric.GetSwitch("tor-0-0").shared_state().service();
+  DelayBatches(fabric, "tor-0-0", 1s);
+  fabric.RunFor(1500us);
+  fabric.RunFor(service.last_time.Get() + duration - fabric.now());
+  fabric.model().duty_cycles.clear();
+  fabric.Inject("pause", "tor-0-0");
+  fabric.Inject("resume", "tor-0-0");
+  fabric.RunFor(100ms);
+  EXPECT_EQ(CountLinkFailures(fabric), 0);
+  return count;
+}
+
+TEST(HeartbeatTest, GapThatEndangersNoLinkCostsNone) {
+  EXPECT_EQ(CountHeartbeatsOfOneGap(2200us), 0);
+}
+
+TEST(HeartbeatTest, GapOfFourPeriodsCostsOneRequestAndOneAnswerOnEachLink) {
+  EXPECT_EQ(CountHeartbeatsOfOneGap(4ms), 2 * 2);
+}
+
 // The spines of its plane have no other hop into its pod, and the senders must learn of that.
 TEST(HeartbeatTest, SwitchThatRarelyRunsGetsNoTransitTrafficUntilItRecovers) {
   TestFabric fabric(BuildTestClos());
