@@ -39,6 +39,22 @@ std::optional<size_t> SumValues(const std::filesystem::path& path,
   return sum;
 }
 
+// Returns SIZE_MAX if `cgroup` has no limit. It avoids memory.stat, for which the kernel collects
+// the statistics of all cores: each ToR calls it as its buffers grow.
+size_t ReadMemoryLimit(const std::filesystem::path& cgroup) {
+  const std::optional<size_t> limit = ReadSize(cgroup / "memory.limit_in_bytes");
+  if (!limit) {
+    return std::min(ReadSize(cgroup / "memory.max").value_or(SIZE_MAX),
+                    ReadSize(cgroup / "memory.high").value_or(SIZE_MAX));
+  }
+  // Version 1 also gives the limits of ancestors that a container has not mounted. Only the mount
+  // point can have such ancestors, unless it is the root cgroup, which alone has a release_agent.
+  if (cgroup.filename() != "memory" || access((cgroup / "release_agent").c_str(), F_OK) == 0) {
+    return *limit;
+  }
+  return SumValues(cgroup / "memory.stat", {"hierarchical_memory_limit"}).value_or(*limit);
+}
+
 // Returns the bytes that are charged to `cgroup`, without the caches that the kernel frees at its
 // limit. Files on a tmpfs are not on the file lists.
 size_t GetUnreclaimableSize(const std::filesystem::path& cgroup) {
@@ -113,13 +129,7 @@ MemoryStatus GetMemoryStatus(const CgroupDirectories& cgroups) {
   MemoryStatus status{machine_size,
                       available_kibibytes ? *available_kibibytes << 10 : machine_size};
   for (const std::filesystem::path& cgroup : cgroups) {
-    size_t limit = machine_size;
-    for (const char* name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
-      limit = std::min(limit, ReadSize(cgroup / name).value_or(limit));
-    }
-    // Version 1 also gives the limits of ancestors that a container has not mounted.
-    limit = std::min(
-        limit, SumValues(cgroup / "memory.stat", {"hierarchical_memory_limit"}).value_or(limit));
+    const size_t limit = std::min(machine_size, ReadMemoryLimit(cgroup));
     if (limit == machine_size) continue;
     status.limit = std::min(status.limit, limit);
     status.available_size =
