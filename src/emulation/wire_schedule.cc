@@ -1,72 +1,59 @@
 #include "emulation/wire_schedule.h"
 
 #include <algorithm>
-#include <array>
-#include <cstring>
 
 namespace suvi {
 
-inline size_t WireSchedule::FindGap(TimePoint time) const {
-  for (size_t index = end_;;) {
-    size_t count = 0;
+// Ready times are nearly random within a batch, so a loop that ends at the result is mispredicted.
+inline std::vector<WireSchedule::Gap>::iterator WireSchedule::FindGap(TimePoint time) {
+  constexpr ptrdiff_t kBlockSize = 8;
+  auto end = gaps_.end();
+  while (end - gaps_.begin() >= kBlockSize) {
+    ptrdiff_t count = 0;
 #pragma GCC unroll 8
-    for (const Gap& gap : std::span(&gaps_[index - kBlockSize], kBlockSize))
-      count += gap.end > time ? 1 : 0;
-    index -= count;
-    if (count < kBlockSize) return index;
+    for (ptrdiff_t index = 1; index <= kBlockSize; ++index) count += end[-index].end > time ? 1 : 0;
+    end -= count;
+    if (count < kBlockSize) return end;
   }
-}
-
-inline void WireSchedule::MoveGaps(size_t source, size_t target) {
-  const size_t count = end_ - source;
-  if (count <= kBlockSize) {
-    std::array<uint8_t, kBlockSize * sizeof(Gap)> block;
-    std::memcpy(block.data(), &gaps_[source], block.size());
-    std::memcpy(&gaps_[target], block.data(), block.size());
-  } else {
-    std::memmove(&gaps_[target], &gaps_[source], count * sizeof(Gap));
-  }
-  end_ = target + count;
+  return end - std::count_if(gaps_.begin(), end, [&](const Gap& gap) { return gap.end > time; });
 }
 
 TimePoint WireSchedule::Reserve(TimePoint ready_time, ExactDuration duration) {
-  if (end_ >= kBlockSize + kMaxGapCount) MoveGaps(kBlockSize + kMaxGapCount / 2, kBlockSize);
-  // The time after the reservations is a gap that takes any duration.
-  gaps_[end_].start = end_time();
-  size_t index = FindGap(ready_time);
-  const Gap idle_before{gaps_[index].start, ready_time};
-  const size_t first = index;
-  const size_t target = first + (idle_before.start < ready_time ? 1 : 0);
-  TimePoint start = std::max(idle_before.start, ready_time);
-  for (; index < end_ && gaps_[index].end - start < duration; start = gaps_[++index].start)
-    duration -= gaps_[index].end - start;
-  if (index == end_) {
-    gaps_[first] = idle_before;
-    end_ = target;
+  if (gaps_.size() >= kMaxGapCount) gaps_.erase(gaps_.begin(), gaps_.begin() + kMaxGapCount / 2);
+  if (ready_time >= end_time()) {
+    if (ready_time > end_time()) gaps_.push_back({end_time(), ready_time});
     clock_.AdvanceTo(ready_time);
     return clock_.Append(duration);
   }
-  const Gap idle_after{start + std::chrono::ceil<Duration>(duration), gaps_[index].end};
-  const bool has_idle_after = idle_after.start < idle_after.end;
-  MoveGaps(index + 1, target + (has_idle_after ? 1 : 0));
-  if (has_idle_after) [[likely]] {
-    gaps_[first] = idle_before;
-    gaps_[target] = idle_after;
-  } else if (target > first) {
-    gaps_[first] = idle_before;
+
+  auto first = FindGap(ready_time);
+  if (first != gaps_.end() && first->start < ready_time) {
+    const Gap rest{ready_time, first->end};
+    first->end = ready_time;
+    first = gaps_.insert(std::next(first), rest);
   }
-  return idle_after.start;
+  auto last = first;
+  for (; last != gaps_.end() && last->end - last->start < duration; ++last) {
+    duration -= last->end - last->start;
+  }
+  if (last == gaps_.end()) {
+    gaps_.erase(first, last);
+    return clock_.Append(duration);
+  }
+  const TimePoint finish_time = last->start += std::chrono::ceil<Duration>(duration);
+  gaps_.erase(first, finish_time == last->end ? std::next(last) : last);
+  return finish_time;
 }
 
 void WireSchedule::DiscardIdleTime(TimePoint time) {
-  MoveGaps(FindGap(time), kBlockSize);
-  gaps_[kBlockSize].start = std::max(gaps_[kBlockSize].start, time);
+  std::erase_if(gaps_, [time](const Gap& gap) { return gap.end <= time; });
+  if (!gaps_.empty()) gaps_.front().start = std::max(gaps_.front().start, time);
   clock_.AdvanceTo(time);
 }
 
 void WireSchedule::ScaleRemainingTime(TimePoint now, double factor) {
   if (end_time() <= now) return;
-  end_ = FindGap(now);
+  std::erase_if(gaps_, [now](const Gap& gap) { return gap.end > now; });
   clock_ = SerializationClock(now + std::chrono::ceil<Duration>((end_time() - now) * factor));
 }
 

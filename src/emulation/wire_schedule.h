@@ -1,6 +1,5 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "base/prefetch.h"
@@ -27,31 +26,23 @@ class WireSchedule {
 
   [[nodiscard]] TimePoint end_time() const { return clock_.end_time(); }
   void PrefetchLatestGaps() const {
-    PrefetchElements(std::span(&gaps_[end_ - kBlockSize], kBlockSize + kBlockSize / 2));
+    PrefetchElements(std::span(gaps_).last(std::min<size_t>(gaps_.size(), 12)));
   }
 
  private:
   // Beyond this count the older half counts as busy, which can only delay a packet.
   static constexpr size_t kMaxGapCount = 64;
 
-  // Reserve examines and moves this many gaps at once. Ready times are nearly random within a
-  // batch, so a loop that ended at the exact count would be mispredicted.
-  static constexpr size_t kBlockSize = 8;
-
   struct Gap {
-    TimePoint start = TimePoint::min();
-    TimePoint end = TimePoint::min();
+    TimePoint start;
+    TimePoint end;
   };
 
-  // Returns the index of the first gap that ends after `time`, or end_.
-  [[nodiscard]] size_t FindGap(TimePoint time) const;
-  // Moves the gaps from the index `source` on to `target`.
-  void MoveGaps(size_t source, size_t target);
+  // Returns the first gap that ends after `time`.
+  std::vector<Gap>::iterator FindGap(TimePoint time);
 
-  // From kBlockSize to end_, the idle intervals before end_time(), in order. A block of padding
-  // lies on each side.
-  std::vector<Gap> gaps_ = std::vector<Gap>(kMaxGapCount + 2 * kBlockSize + 1);
-  size_t end_ = kBlockSize;
+  // The idle intervals before end_time(), in order.
+  std::vector<Gap> gaps_;
   // The end of the latest reservation.
   SerializationClock clock_;
 };
