@@ -20,13 +20,17 @@ uint8_t ForwardingTable::FindOrAddGroup(RackId rack) {
       groups_[recent.index].hops == hops && groups_[recent.index].distance == route.distance) {
     return recent.index;
   }
-  const HopGroup group{hops, hops.bits(), route.distance, static_cast<uint8_t>(hops.size()),
-                       hops.front()};
+  HopGroup group{hops, hops.bits(), route.distance, static_cast<uint8_t>(hops.size()),
+                 hops.front()};
   if (hops.has_several()) {
     const float capacity_bps = routes_.GetPathCapacity(rack, group.first_hop);
     for (const PortIndex port : hops) {
       if (routes_.GetPathCapacity(rack, port) != capacity_bps) return kImpaired;
     }
+  }
+  for (const PortIndex port : hops) {
+    group.min_label = std::min(group.min_label, config_.ports[port].neighbor_label);
+    group.max_label = std::max(group.max_label, config_.ports[port].neighbor_label);
   }
   const size_t index = std::ranges::find(groups_, group) - groups_.begin();
   if (index == groups_.size() && index < kImpaired) groups_.push_back(group);

@@ -20,12 +20,15 @@ struct HopGroup {
   uint16_t distance = 0;
   uint8_t hop_count = 0;
   PortIndex first_hop = 0;
+  // The bounds of the labels of the switches behind `hops`.
+  SwitchLabel min_label = UINT16_MAX;
+  SwitchLabel max_label = 0;
 };
 
 class ForwardingTable {
  public:
-  ForwardingTable(const RouteTable& routes, size_t rack_count)
-      : routes_(routes), entries_(rack_count, kUnknown) {}
+  ForwardingTable(const RouteTable& routes, const SwitchConfig& config)
+      : routes_(routes), config_(config), entries_(config.addresses.rack_count(), kUnknown) {}
 
   // Null if the rack's route is impaired. The result is valid until the next call.
   const HopGroup* FindGroup(RackId rack) {
@@ -54,6 +57,7 @@ class ForwardingTable {
   [[nodiscard]] uint8_t FindOrAddGroup(RackId rack);
 
   const RouteTable& routes_;
+  const SwitchConfig& config_;
   uint32_t version_ = routes_.hop_version();
   // By rack: an index in groups_.
   std::vector<uint8_t> entries_;

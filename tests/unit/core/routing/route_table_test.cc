@@ -223,7 +223,7 @@ TEST_F(RouteTableTest, NewSessionForgetsTheVector) {
 }
 
 TEST_F(RouteTableTest, ForwardingTableNeverDiffersFromTheNextHops) {
-  ForwardingTable forwarding_table(table(), 2);
+  ForwardingTable forwarding_table(table(), switches_[0].test.context.config);
   ASSERT_NE(forwarding_table.FindGroup(kRack), nullptr);
   EXPECT_EQ(forwarding_table.FindGroup(kRack)->hop_bits, 0b11);
   Random random(1);
