@@ -70,6 +70,16 @@ Duration EmulatedWires::GetBatchingWait(PortIndex port, Duration round_trip, boo
   return wait;
 }
 
+// The batch's input and the earlier links' output have evicted these, and the first record would
+// miss them one after another.
+void EmulatedWires::PrefetchSendState(PortIndex port) const {
+  timing_.PrefetchLink(port);
+  waits_.PrefetchLink(port);
+  PrefetchLine(&state_.GetWireCounters(port));
+  PrefetchLine(&state_.GetWireControl(port));
+  PrefetchLine(state_.GetSendTimes(port).data());
+}
+
 [[gnu::flatten]] void EmulatedWires::ScheduleRecord(PortIndex port, Packet& packet) {
   timing_.ScheduleRecord(port, packet);
   if (RoutedRecord(packet.output()).is_data()) CountDataRecord(port, packet);
@@ -78,7 +88,7 @@ Duration EmulatedWires::GetBatchingWait(PortIndex port, Duration round_trip, boo
 void EmulatedWires::CountDataRecord(PortIndex port, const Packet& packet) {
   const RoutedRecord record(packet.output());
   RackSendTime& send_time = state_.GetSendTimes(port)[record.destination_rack()];
-  PrefetchObject(send_time);
+  PrefetchLine(&send_time);
   due_send_times_.push_back(&send_time);
   state_.GetWireCounters(port).tx_data_packets.Add(record.packet_count());
   waits_.RecordSend(port, packet);

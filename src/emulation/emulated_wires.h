@@ -34,6 +34,7 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
     return control.is_outgoing_cut.Get() || control.is_incoming_cut.Get() ||
            output_.IsNeighborGone(port);
   }
+  void PrefetchSendState(PortIndex port) const override;
   void ScheduleRecord(PortIndex port, Packet& packet) override;
   void ScheduleAck(PortIndex port, MutableBytes record, TimePoint ready_time) override {
     timing_.ScheduleAck(port, record, ready_time);

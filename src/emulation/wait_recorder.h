@@ -26,6 +26,9 @@ class WaitRecorder final : public WaitListener {
   void BeginBatch(TimePoint now);
 
   void HandleWait(const WaitSample& sample) override;
+  void PrefetchLink(PortIndex port) const {
+    PrefetchBytes(&links_[port], offsetof(LinkState, sent_flows));
+  }
   // The data record in `packet` leaves on `port`, and has its wire stamp.
   void RecordSend(PortIndex port, const Packet& packet);
   // The wire of `port` has dropped a datagram with records of this batch.

@@ -58,7 +58,6 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits&
   }
   for (size_t port = 0; port < links_.size(); ++port) {
     LinkOutput& link = links_[port];
-    if (elapsed > kColdCacheGap) link.schedule.PrefetchLatestGaps();
     const Rate rate = GetLinkRate(port);
     if (config_.is_driver_ideal) {
       link.shaper.RefillExactly(rate, elapsed, ideal_lead_time_);
@@ -75,6 +74,7 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits&
   }
   if (config_.is_driver_ideal) return;
   for (size_t port = 0; port < hosts_.size(); ++port) {
+    if (elapsed > kColdCacheGap) hosts_[port].schedule.PrefetchLatestGaps();
     hosts_[port].shaper.Refill(config_.host_ports[port].rate, elapsed, limits);
   }
   // The floor covers the usual lateness of a wake-up.

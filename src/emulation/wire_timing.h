@@ -31,6 +31,10 @@ class WireTiming {
 
   void BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits& limits);
   void PrefetchLinks() const { PrefetchElements(links_); }
+  void PrefetchLink(PortIndex port) const {
+    PrefetchObject(links_[port]);
+    links_[port].schedule.PrefetchLatestGaps();
+  }
   // The link sends only this often, or with each probe.
   void SetLinkSpacing(PortIndex port, Duration spacing) { links_[port].spacing = spacing; }
 

@@ -47,6 +47,10 @@ class AckQueue {
   // Prepares for about as many PushBack calls as before the latest send.
   void LoadBuffer() const { LoadBytes(buffer_.data(), std::min(end_, kMaxLoadedSize)); }
 
+  void PrefetchFront() const {
+    PrefetchBytes(buffer_.data() + begin_, std::min(end_ - begin_, kMaxLoadedSize));
+  }
+
   // As ClassQueue::Scan. `visit` may change the header of an entry that it keeps.
   void Scan(absl::FunctionRef<ClassQueue::Action(Entry&)> visit);
 

@@ -40,6 +40,12 @@ class ClassQueue {
     return *(IsSparseNext() ? sparse_ : others_).front();
   }
 
+  void PrefetchFronts() const {
+    for (const PacketQueue* list : {&sparse_, &others_}) {
+      if (!list->empty()) PrefetchLine(list->front());
+    }
+  }
+
   void Push(Packet* packet) {
     (RoutedRecord(packet->output()).is_sparse() ? sparse_ : others_).PushBack(packet);
   }

@@ -34,6 +34,8 @@ class LinkPorts {
   // Whether the link is known to have no far end: it is cut, or the neighbor's process is gone. A
   // slow neighbor or underlay never gives true. It may take system calls, and decides no route.
   [[nodiscard]] virtual bool IsLinkClosed(PortIndex /*port*/) { return false; }
+  // The link is about to send routed records.
+  virtual void PrefetchSendState(PortIndex /*port*/) const {}
   // These write the wire stamp of each routed record, before SendDatagrams carries it. The first is
   // for data records and requests.
   virtual void ScheduleRecord(PortIndex /*port*/, Packet& /*packet*/) {}

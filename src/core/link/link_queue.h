@@ -59,6 +59,14 @@ class LinkQueue {
                                   record.bytes().size() + kMaxAddedSize, write_record);
   }
 
+  // Prepares for WriteAcks and WriteData.
+  void PrefetchFronts() const {
+    ForEachWaitingClass([&](TrafficClass index) {
+      PrefetchLine(&counters_.classes[index]);
+      classes_[index].records.PrefetchFronts();
+    });
+    acks_.PrefetchFront();
+  }
   void LoadAckBuffer() const { acks_.LoadBuffer(); }
 
   // The switch's own stall is no sign of congestion. But a record that waits through a second one
