@@ -14,8 +14,9 @@ size_t GetMaxSlotCount(const SwitchContext& context) {
 }
 
 ArenaLimits GetArenaLimits(const SwitchConfig& config) {
-  // A record that meets no queue leaves within this many batch intervals, also at its last ToR.
-  constexpr int kRetainedIntervalCount = 4;
+  // At its last ToR, a record can wait this many batch intervals for its ready time, its
+  // predecessors and its host. Only the chunks in use occupy RAM.
+  constexpr int kRetainedIntervalCount = 10;
   // Copying a smaller record costs less than a piece of its own in a gathered write.
   constexpr size_t kMinColdRecordSize = 512;
   // Within the cache, retaining single packets gains 2% of the CPU time, and pins a fifth more
