@@ -62,6 +62,8 @@ class TrafficHost::Implementation {
   }
 
   void PrefetchReceivedFlow(Bytes frame) const {
+    if (frame.size() < kFrameHeaderBytes) return;
+    PrefetchLine(&bucket_arrivals_[GetFlowBucket(&frame[kEthernetHeaderSize])]);
     if (const std::optional<FlowIndex> flow = context_.codec.PeekFlow(frame)) {
       PrefetchObject(context_.flows[*flow]);
       PrefetchObject(context_.receive_states[*flow]);
