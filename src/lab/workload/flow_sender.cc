@@ -23,7 +23,7 @@ FlowSender::FlowSender(TrafficContext& context, HostIndex host, NoticeQueue& not
       requests_(context.codec, host) {
   const std::vector<FlowIndex> flows = std::move(context.independent_flows[host]);
   start_times_.reserve(flows.size());
-  long_timers_.Reserve(flows.size());
+  timers_.Reserve(flows.size());
   for (const FlowIndex flow : flows) start_times_.emplace_back(context.flows[flow].start, flow);
   std::ranges::sort(start_times_, std::greater<>());
 }
@@ -31,16 +31,10 @@ FlowSender::FlowSender(TrafficContext& context, HostIndex host, NoticeQueue& not
 void FlowSender::TakeReleasedFlows() {
   const std::scoped_lock lock(shared_state_.mutex);
   for (const FlowIndex flow : shared_state_.released_flows) {
-    long_timers_.emplace(GetRecord(flow).scheduled_start, flow);
+    timers_.Push({GetRecord(flow).scheduled_start, flow});
   }
   shared_state_.released_flows.clear();
   shared_state_.has_released_flows = false;
-}
-
-FlowSender::TimerQueue& FlowSender::GetEarlierQueue() {
-  if (short_timers_.empty()) return long_timers_;
-  return long_timers_.empty() || short_timers_.top() < long_timers_.top() ? short_timers_
-                                                                          : long_timers_;
 }
 
 void FlowSender::ActivateFlows(Duration now) {
@@ -55,12 +49,7 @@ void FlowSender::ActivateFlows(Duration now) {
     GetRecord(start_times_.back().second).scheduled_start = start_times_.back().first;
     activate_flow(start_times_.back());
   }
-  while (true) {
-    TimerQueue& timers = GetEarlierQueue();
-    if (timers.empty() || timers.top().first > now) return;
-    activate_flow(timers.top());
-    timers.pop();
-  }
+  for (; timers_.GetEarliest().first <= now; timers_.Pop()) activate_flow(timers_.GetEarliest());
 }
 
 size_t FlowSender::WriteFrame(TrafficClass traffic_class, Duration now, MutableBytes buffer) {
@@ -79,7 +68,7 @@ size_t FlowSender::WriteFrame(TrafficClass traffic_class, Duration now, MutableB
     awaited_outcomes_.push_back({now + context_.query_interval, flow, 0});
   } else if (const Duration due = record.scheduled_start + row.GetSendOffset(record.sent_packets);
              due > now) {
-    (due - now < context_.query_interval ? short_timers_ : long_timers_).emplace(due, flow);
+    timers_.Push({due, flow});
   } else if (record.sent_packets % context_.options.turn_packet_count != 0) {
     ready_flows_.PushFront(traffic_class, flow);
   } else {
@@ -239,11 +228,8 @@ void FlowSender::AbandonReadyFlows(TrafficClass traffic_class, Duration now) {
 
 Duration FlowSender::GetDeadline() const {
   if (shared_state_.has_released_flows) return Duration::zero();
-  Duration deadline = Duration::max();
-  if (!start_times_.empty()) deadline = start_times_.back().first;
-  for (const TimerQueue* timers : {&short_timers_, &long_timers_}) {
-    if (!timers->empty()) deadline = std::min(deadline, timers->top().first);
-  }
+  Duration deadline = timers_.GetEarliest().first;
+  if (!start_times_.empty()) deadline = std::min(deadline, start_times_.back().first);
   if (!awaited_outcomes_.empty()) deadline = std::min(deadline, awaited_outcomes_.front().deadline);
   return deadline;
 }
@@ -251,8 +237,7 @@ Duration FlowSender::GetDeadline() const {
 void FlowSender::PrefetchQueues() const {
   PrefetchObject(shared_state_);
   if (!start_times_.empty()) PrefetchObject(start_times_.back());
-  if (!short_timers_.empty()) PrefetchObject(short_timers_.top());
-  if (!long_timers_.empty()) PrefetchObject(long_timers_.top());
+  timers_.Prefetch();
   if (!awaited_outcomes_.empty()) PrefetchObject(awaited_outcomes_.front());
 }
 
@@ -262,9 +247,9 @@ void FlowSender::PrefetchDueFlows(Duration now) const {
     PrefetchObject(context_.flows[timer.second]);
     PrefetchObject(GetRecord(timer.second));
   };
-  if (!start_times_.empty()) prefetch_flow(start_times_.back());
-  for (const Timer& timer : short_timers_.GetTopTimers()) prefetch_flow(timer);
-  if (!long_timers_.empty()) prefetch_flow(long_timers_.top());
+  std::ranges::for_each(std::span(start_times_).last(std::min<size_t>(start_times_.size(), 2)),
+                        prefetch_flow);
+  timers_.VisitEarlyTimers(prefetch_flow);
 }
 
 }  // namespace suvi

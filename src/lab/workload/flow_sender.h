@@ -12,8 +12,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <queue>
-
+#include "lab/workload/timer_queue.h"
 #include "lab/workload/traffic_context.h"
 
 namespace suvi {
@@ -46,14 +45,7 @@ class FlowSender {
   void PrefetchDueFlows(Duration now) const;
 
  private:
-  using Timer = std::pair<Duration, FlowIndex>;
-  struct TimerQueue : std::priority_queue<Timer, std::vector<Timer>, std::greater<>> {
-    void Reserve(size_t timer_count) { c.reserve(timer_count); }
-    // Returns the top levels of the heap, which hold most of the timers that expire next.
-    [[nodiscard]] std::span<const Timer> GetTopTimers() const {
-      return std::span(c).first(std::min<size_t>(c.size(), 7));
-    }
-  };
+  using Timer = TimerQueue::Timer;
   struct AwaitedOutcome {
     Duration deadline;
     FlowIndex flow;
@@ -75,8 +67,6 @@ class FlowSender {
   };
 
   void TakeReleasedFlows();
-  // Returns the queue whose first timer is earlier. It is empty only if both are.
-  TimerQueue& GetEarlierQueue();
   // Returns false if the destination counts as dead. Pings it if nothing has arrived from it
   // recently.
   bool CheckLiveness(FlowIndex flow, Duration now);
@@ -97,10 +87,8 @@ class FlowSender {
   NoticeQueue& notices_;
   // Flows without dependencies that have not started, latest first.
   std::vector<Timer> start_times_;
-  // Released flows that have not started, and flows that wait for their rate. Most packets belong
-  // to a few fast flows, whose timers have a heap of their own that fits in a few cache lines.
-  TimerQueue short_timers_;
-  TimerQueue long_timers_;
+  // Released flows that have not started, and flows that wait for their rate.
+  TimerQueue timers_;
   ClassQueues<FlowIndex> ready_flows_;
   NoticeQueue requests_;
   // Data frames that go before the next request, if any are ready.
