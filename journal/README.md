@@ -120,6 +120,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [transit-path.md](transit-path.md) | The receive arena and the forwarding table |
 | [wake-up-cost.md](wake-up-cost.md) | Shared branch predictors, and the fixed cost of a batch, a datagram and a probe |
 | [kernel-time.md](kernel-time.md) | What sockets, wake-ups and overload cost on 32 cores |
+| [overload-feedback.md](overload-feedback.md) | The long cycle, and other work that lateness adds |
 | [edge-pipeline.md](edge-pipeline.md) | The ToR's packet path: pipelines, and fewer cache lines |
 | [tcp-runs.md](tcp-runs.md) | Large TCP segments as runs |
 | [sealing.md](sealing.md) | AES-GCM with a nonce that survives a snapshot |

@@ -70,7 +70,11 @@ void EmulatedSwitch::BeginBatch(TimePoint now, std::optional<Duration> wake_dela
   Parts& parts = *parts_;
   const Duration elapsed = now - std::exchange(parts.now, now);
   const SwitchLimits& limits = parts.core.limits();
-  parts.scheduler.BeginBatch(now, limits.batch_interval, wake_delay);
+  parts.scheduler.BeginBatch(now, limits.batch_interval, wake_delay,
+                             parts.core.GetLongCycleRequests());
+  const LongCycleControl& long_cycle = parts.scheduler.long_cycle_control();
+  parts.core.RequestLongCycle(long_cycle.has_request());
+  parts.wires.timing().SetLongCycle(long_cycle.is_long());
   parts.wires.BeginBatch(now, elapsed, limits);
   parts.heartbeat_account.Update(parts.state, parts.wires.timing());
   parts.core.BeginBatch(now, parts.earliest_time);

@@ -78,7 +78,8 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits&
     hosts_[port].shaper.Refill(config_.host_ports[port].rate, elapsed, limits);
   }
   // The floor covers the usual lateness of a wake-up.
-  input_lookahead_ = std::max(2 * limits.batch_interval, limits.probe_period / 5);
+  input_lookahead_ =
+      std::max((is_cycle_long_ ? 3 : 2) * limits.batch_interval, limits.probe_period / 5);
 }
 
 void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {

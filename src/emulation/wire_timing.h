@@ -30,6 +30,8 @@ class WireTiming {
   WireTiming(const SwitchConfig& config, SharedState state);
 
   void BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits& limits);
+  // From the next batch on, the switch reads its hosts only once in two batch intervals.
+  void SetLongCycle(bool is_long) { is_cycle_long_ = is_long; }
   void PrefetchLinks() const { PrefetchElements(links_); }
   void PrefetchLink(PortIndex port) const {
     PrefetchObject(links_[port]);
@@ -119,6 +121,7 @@ class WireTiming {
   // A socket does not tell when a frame was written, so its serialization starts when it is read.
   // To keep a host link busy until the next batch, the switch reads this far ahead.
   Duration input_lookahead_;
+  bool is_cycle_long_ = false;
   std::vector<LinkOutput> links_;
   std::vector<HostLink> hosts_;
   DelayLine held_records_;

@@ -40,11 +40,16 @@ Duration GetMaxPhaseDelay(Duration interval) {
 
 BatchScheduler::BatchScheduler(Duration interval, std::vector<Rate> port_rates,
                                const BatchCycle& cycle)
-    : cycle_interval_count_(cycle.interval_count),
-      is_staged_(cycle.is_staged),
-      port_rates_(std::move(port_rates)) {
-  for (const Phase& phase : cycle.phases) phases_.push_back({phase});
+    : port_rates_(std::move(port_rates)) {
+  SetCycle(cycle);
   SetInterval(interval);
+}
+
+void BatchScheduler::SetCycle(const BatchCycle& cycle) {
+  cycle_interval_count_ = cycle.interval_count;
+  is_staged_ = cycle.is_staged;
+  phases_.clear();
+  for (const Phase& phase : cycle.phases) phases_.push_back({phase});
 }
 
 void BatchScheduler::SetInterval(Duration interval) {

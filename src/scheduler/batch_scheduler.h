@@ -48,7 +48,11 @@ class BatchScheduler {
 
   [[nodiscard]] Duration interval() const { return interval_; }
   [[nodiscard]] Duration GetCycleDuration() const { return cycle_interval_count_ * interval_; }
+  // What all ports carry in both directions in one interval.
+  [[nodiscard]] double interval_byte_count() const { return interval_byte_count_; }
   void SetInterval(Duration interval);
+  // All phases of `cycle` are due in the next batch.
+  void SetCycle(const BatchCycle& cycle);
   void SetPortRates(std::vector<Rate> port_rates) {
     port_rates_ = std::move(port_rates);
     SetInterval(interval());
@@ -93,13 +97,12 @@ class BatchScheduler {
   [[nodiscard]] TimePoint GetPaidTime() const;
 
   Duration interval_{};
-  int cycle_interval_count_;
-  bool is_staged_;
+  int cycle_interval_count_ = 1;
+  bool is_staged_ = false;
   std::vector<PhaseState> phases_;
   std::vector<Rate> port_rates_;
   // The share of a core that one transfer each way on every port in each interval takes.
   double full_cpu_share_ = 0;
-  // What all ports carry in both directions in one interval.
   double interval_byte_count_ = 0;
   // At this mean_wake_delay_ the cores count as fully used.
   Duration busy_wake_delay_{};

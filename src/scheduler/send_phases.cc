@@ -1,5 +1,8 @@
 #include "scheduler/send_phases.h"
 
+#include <cmath>
+#include <numbers>
+
 namespace suvi {
 namespace {
 
@@ -11,6 +14,12 @@ constexpr double kStaggeredTorStageLength = 2;
 constexpr Duration kMinStageDuration = std::chrono::microseconds(60);
 // The probe period is at least this long, so each link sends that often anyway.
 constexpr int kStaggeredIntervalCount = 2;
+// Shorter intervals are chosen where switches have cores of their own. A saturated one then has
+// full datagrams anyway.
+constexpr Duration kMinLongCycleInterval = std::chrono::milliseconds(3);
+// In intervals. The ToRs begin their batches within the first, and have ended them by the second.
+constexpr double kLongTorSpread = 1;
+constexpr double kLongTorStageLength = 1.1;
 
 double GetFirstStageLength(int group_count) {
   return group_count == 1 ? kTorStageLength : kStaggeredTorStageLength;
@@ -29,7 +38,8 @@ SendPhases::SendPhases(int top_tier, int group_count, Duration batch_interval)
     : top_tier_(top_tier),
       group_count_(group_count),
       stage_length_(GetStageLength(top_tier, group_count)),
-      is_staged_(top_tier > 0 && stage_length_ * batch_interval >= kMinStageDuration) {}
+      is_staged_(top_tier > 0 && stage_length_ * batch_interval >= kMinStageDuration),
+      has_long_cycle_(is_staged_ && group_count == 1 && batch_interval > kMinLongCycleInterval) {}
 
 double SendPhases::GetStageOffset(int stage) const {
   return stage == 0 ? 0 : (GetFirstStageLength(group_count_) + stage - 1) * stage_length_;
@@ -54,6 +64,20 @@ BatchCycle SendPhases::GetSwitchCycle(int tier, int group) const {
     cycle.phases.insert(cycle.phases.end(), {up, down});
   }
   return cycle;
+}
+
+std::optional<BatchCycle> SendPhases::GetLongCycle(int tier, SwitchId id) const {
+  if (!has_long_cycle_) return std::nullopt;
+  if (tier == 0) {
+    // Multiples of the golden ratio spread any range of ids evenly. ToRs that woke together would
+    // be late for each other alone.
+    const Phase phase{kLongTorSpread * std::fmod(id * std::numbers::phi, 1.0)};
+    return BatchCycle{kStaggeredIntervalCount, {phase, phase}};
+  }
+  const double stage_length = (kStaggeredIntervalCount - kLongTorStageLength) / (2 * top_tier_ - 1);
+  const double up_offset = kLongTorStageLength + (tier - 1) * stage_length;
+  const double down_offset = kLongTorStageLength + (2 * top_tier_ - tier - 1) * stage_length;
+  return BatchCycle{kStaggeredIntervalCount, {{up_offset}, {down_offset}}};
 }
 
 BatchCycle SendPhases::GetHostCycle() const {

@@ -13,16 +13,33 @@ std::vector<Rate> ListPortRates(const SwitchConfig& config) {
   return rates;
 }
 
+SendPhases BuildPhases(const SwitchConfig& config) {
+  return {config.top_tier, config.send_group_count, config.batch_interval()};
+}
+
 BatchCycle BuildCycle(const SwitchConfig& config) {
-  return SendPhases(config.top_tier, config.send_group_count, config.batch_interval())
-      .GetSwitchCycle(config.tier, config.ports.empty() ? 0 : config.ports.front().send_group);
+  return BuildPhases(config).GetSwitchCycle(
+      config.tier, config.ports.empty() ? 0 : config.ports.front().send_group);
+}
+
+std::optional<BatchCycle> BuildLongCycle(const SwitchConfig& config) {
+  // Two intervals of a faster link do not fit one datagram, and their bursts overflow the sockets
+  // of a stock kernel.
+  constexpr double kMaxIntervalSize = 32 << 10;
+  for (const PortConfig& port : config.ports) {
+    if (port.rate.GetBytesIn(config.batch_interval()) > kMaxIntervalSize) return std::nullopt;
+  }
+  return BuildPhases(config).GetLongCycle(config.tier, config.id);
 }
 
 }  // namespace
 
 SwitchScheduler::SwitchScheduler(const SwitchConfig& config)
     : batches_(config.batch_interval(), ListPortRates(config), BuildCycle(config)),
-      pacers_(config.ports.size()) {
+      pacers_(config.ports.size()),
+      long_cycle_control_(config),
+      short_cycle_(BuildCycle(config)),
+      long_cycle_(BuildLongCycle(config)) {
   for (size_t port = 0; port < config.ports.size(); ++port) {
     phase_indexes_.at(port) = SendPhases::GetPhaseIndex(config.tier, config.ports[port]);
     remote_ports_.Assign(port, config.IsRemote(port));
@@ -31,12 +48,22 @@ SwitchScheduler::SwitchScheduler(const SwitchConfig& config)
 
 void SwitchScheduler::UpdateRates(const SwitchConfig& config) {
   batches_.SetPortRates(ListPortRates(config));
+  long_cycle_ = BuildLongCycle(config);
+  if (long_cycle_ || !long_cycle_control_.is_long()) return;
+  long_cycle_control_ = LongCycleControl(config);
+  batches_.SetCycle(short_cycle_);
 }
 
 void SwitchScheduler::BeginBatch(TimePoint now, Duration batch_interval,
-                                 std::optional<Duration> wake_delay) {
+                                 std::optional<Duration> wake_delay, PortSet requesting_ports) {
   now_ = now;
   if (batch_interval != batches_.interval()) batches_.SetInterval(batch_interval);
+  if (long_cycle_) {
+    const bool was_long = long_cycle_control_.is_long();
+    long_cycle_control_.BeginBatch(now, batches_, wake_delay, requesting_ports);
+    if (long_cycle_control_.is_long() != was_long)
+      batches_.SetCycle(was_long ? short_cycle_ : *long_cycle_);
+  }
   batches_.BeginBatch(now, wake_delay);
 }
 
@@ -56,7 +83,7 @@ Duration SwitchScheduler::GetSendSpacing(PortIndex port) const {
 }
 
 void SwitchScheduler::RecordSend(PortIndex port, size_t byte_count) {
-  batches_.RecordTransfer(byte_count);
+  RecordTransfer(byte_count);
   if (remote_ports_.contains(port)) pacers_[port].RecordSend(now_);
 }
 

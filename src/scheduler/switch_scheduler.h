@@ -4,6 +4,7 @@
 #include "core/config/switch_config.h"
 #include "scheduler/batch_scheduler.h"
 #include "scheduler/datagram_pacer.h"
+#include "scheduler/long_cycle_control.h"
 
 namespace suvi {
 
@@ -15,8 +16,11 @@ class SwitchScheduler {
   void UpdateRates(const SwitchConfig& config);
   [[nodiscard]] BatchScheduler& batches() { return batches_; }
 
-  // `wake_delay` is as for BatchScheduler::BeginBatch.
-  void BeginBatch(TimePoint now, Duration batch_interval, std::optional<Duration> wake_delay);
+  [[nodiscard]] const LongCycleControl& long_cycle_control() const { return long_cycle_control_; }
+
+  // The last two are as for LongCycleControl::BeginBatch.
+  void BeginBatch(TimePoint now, Duration batch_interval, std::optional<Duration> wake_delay,
+                  PortSet requesting_ports);
 
   // Returns zero if `port` may send in this batch, and otherwise the least time that it must wait.
   // `underlay_round_trip` is as for DatagramPacer::RecordRoundTrip.
@@ -30,7 +34,10 @@ class SwitchScheduler {
 
   void RecordSend(PortIndex port, size_t byte_count);
   // For all other transfers: datagrams received, and reads and writes of host ports.
-  void RecordTransfer(size_t byte_count) { batches_.RecordTransfer(byte_count); }
+  void RecordTransfer(size_t byte_count) {
+    batches_.RecordTransfer(byte_count);
+    long_cycle_control_.RecordTransfer(byte_count);
+  }
 
  private:
   BatchScheduler batches_;
@@ -39,6 +46,9 @@ class SwitchScheduler {
   std::array<uint8_t, kMaxLinksPerSwitch> phase_indexes_{};
   std::vector<DatagramPacer> pacers_;
   TimePoint now_;
+  LongCycleControl long_cycle_control_;
+  BatchCycle short_cycle_;
+  std::optional<BatchCycle> long_cycle_;
 };
 
 }  // namespace suvi

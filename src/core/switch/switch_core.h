@@ -36,6 +36,10 @@ class SwitchCore : private LinkListener, private QueryLinks {
   void HandleNeighborExit(PortIndex port) { links_[port].HandleNeighborExit(); }
   // While set, the operator wants no traffic through this switch.
   void SetTransitDrained(bool is_drained) { is_transit_drained_ = is_drained; }
+  // The probes carry these requests for LongCycleControl. The result has the ports whose link is
+  // up, and whose neighbor's newest probe had one.
+  void RequestLongCycle(bool has_request) { requests_long_cycle_ = has_request; }
+  [[nodiscard]] PortSet GetLongCycleRequests() const { return long_cycle_ports_; }
   // Applies to the packets that the switch accepts from now on. Each flow stays in order.
   void SetClassPlan(ClassPlan plan) { context_.classes = std::move(plan); }
   [[nodiscard]] const ClassPlan& class_plan() const { return context_.classes; }
@@ -123,6 +127,8 @@ class SwitchCore : private LinkListener, private QueryLinks {
   PortSet ports_due_to_probe_;
   // Those that can take data again since the current batch.
   PortSet returned_ports_;
+  PortSet long_cycle_ports_;
+  bool requests_long_cycle_ = false;
   bool is_transit_drained_ = false;
   // In the current datagram so far.
   bool has_routed_record_ = false;

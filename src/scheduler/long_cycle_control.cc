@@ -1,0 +1,61 @@
+#include "scheduler/long_cycle_control.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace suvi {
+namespace {
+
+// A sample counts as at most one interval. So one stall, however long, is no shortage, but two
+// wake-ups in a row that are an interval late are, and so are four that are half an interval late.
+constexpr int kWakeDelayHistory = 4;
+constexpr int kMaxWakeDelaysPerInterval = 3;
+constexpr int kWindowIntervals = 16;
+// A failed try costs about three intervals of overload.
+constexpr int kMaxPunctualWindowCount = 16;
+// The long cycle saves about a quarter of the CPU time.
+constexpr double kReturnLoadFraction = 0.75;
+// A shortage below this load has another cause than traffic, such as the fabric's start.
+constexpr double kMinLoad = 0.1;
+// One neighbor that is late alone must not delay the others' packets.
+constexpr size_t kMinRequestCount = 2;
+
+}  // namespace
+
+LongCycleControl::LongCycleControl(const SwitchConfig& config) : is_tor_(config.tier == 0) {
+  size_t port_count = 0;
+  for (size_t port = 0; port < config.ports.size(); ++port) {
+    if (config.ports[port].is_uplink != is_tor_) continue;
+    ++port_count;
+    followed_ports_.Assign(port, !config.IsRemote(port));
+  }
+  min_request_count_ = std::max(is_tor_ ? port_count / 2 + 1 : port_count / 4, kMinRequestCount);
+}
+
+void LongCycleControl::BeginBatch(TimePoint now, const BatchScheduler& batches,
+                                  std::optional<Duration> wake_delay, PortSet requesting_ports) {
+  const Duration interval = batches.interval();
+  is_following_ = (requesting_ports & followed_ports_).size() >= min_request_count_;
+  if (wake_delay)
+    mean_wake_delay_ += (std::min(*wake_delay, interval) - mean_wake_delay_) / kWakeDelayHistory;
+  const bool is_late = mean_wake_delay_ > interval / kMaxWakeDelaysPerInterval;
+  if (is_late) punctual_window_count_ = 0;
+  const double interval_count = ToSeconds(now - window_start_time_) / ToSeconds(interval);
+  if (is_short_of_cpu_ ? interval_count < kWindowIntervals : !is_late) return;
+  if (std::exchange(is_short_of_cpu_, true)) {
+    const double capacity = std::max(interval_count * batches.interval_byte_count(), 1.0);
+    EndWindow(static_cast<double>(window_byte_count_) / capacity, is_late);
+  } else {
+    initial_load_.reset();
+  }
+  window_start_time_ = now;
+  window_byte_count_ = 0;
+}
+
+void LongCycleControl::EndWindow(double load, bool is_late) {
+  if (!initial_load_) initial_load_ = load;
+  is_short_of_cpu_ = is_late || (load >= std::max(kReturnLoadFraction * *initial_load_, kMinLoad) &&
+                                 ++punctual_window_count_ < kMaxPunctualWindowCount);
+}
+
+}  // namespace suvi
