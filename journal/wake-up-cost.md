@@ -61,3 +61,10 @@ It needs a file system with huge pages in its cache, or `CONFIG_READ_ONLY_THP_FO
 | **With copies up to 32 KB** | -0.9% | -1.0% | |
 
 A saturated fabric with datagrams of 60 KB changed by +0.7% in the last row, which one pair of runs does not resolve. **Wrong guess:** that the wrappers cost the 1% that the profile shows for them. They are only the first code to run after the kernel has returned.
+
+Paged buffers, by a `UDP_SEGMENT` message on each datagram above 4 KB, were tried again with the single copy: 0.0% on the main job, and -0.2% on storage.
+
+## Fewer descriptors in each poll
+
+The control listener and the neighbors' epoll instance joined the one descriptor of the host listeners. A switch whose links are all direct no longer polls the group's socket for records, which only strangers reach. An aggregation switch polls 3 descriptors instead of 5, and a ToR 11 instead of 14.
+That saves 1.3% with short probes, 1.7% on an idle fabric, and 0.9% on six switches with 1 ms probes in real time.

@@ -91,7 +91,7 @@ void ControlConnection::AppendCaptureHeader(CaptureRecordHeader header) {
 ControlServer::ControlServer(const std::string& path) : listener_(ListenOnUnixSocket(path)) {}
 
 void ControlServer::AddToPoll(PollSet& poll_set) {
-  poll_set.Add(listener_, POLLIN, listener_events_);
+  poll_set.AddListener(listener_, listener_status_);
   for (ControlConnection& connection : connections_) {
     const bool is_reading =
         connection.state_ == ControlConnection::State::kReading || connection.client_id_;
@@ -131,7 +131,7 @@ void ControlServer::RefuseExcessCapture(ControlConnection& connection) const {
 }
 
 void ControlServer::HandleRequests(const RequestHandler& handler) {
-  if (listener_events_ != 0) AcceptConnections();
+  if (listener_status_.may_have_connection) AcceptConnections();
   for (ControlConnection& connection : connections_) {
     if (connection.state_ != ControlConnection::State::kReading) {
       if ((connection.events_ & (POLLHUP | POLLERR)) != 0) {

@@ -92,7 +92,7 @@ class ControlServer {
   void RefuseExcessCapture(ControlConnection& connection) const;
 
   FileDescriptor listener_;
-  PollEvents listener_events_ = 0;
+  ListenerStatus listener_status_;
   std::list<ControlConnection> connections_;
   bool is_capturing_ = false;
   std::function<void(Bytes)> query_handler_;

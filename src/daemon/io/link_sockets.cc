@@ -68,7 +68,8 @@ size_t GetReceiveBufferSize(const FileDescriptor& udp_socket) {
 }
 
 // Makes the SO_REUSEPORT group of `udp_socket` select socket `heartbeat_index` for a heartbeat,
-// socket 0 for kDeferrableFlag, and otherwise socket `1 + port index % socket_count`.
+// socket 0 for kDeferrableFlag or without `socket_count`, and otherwise socket `1 + port index %
+// socket_count`.
 void SteerByPortIndex(const FileDescriptor& udp_socket, uint32_t socket_count,
                       uint32_t heartbeat_index) {
   auto instructions = std::to_array<sock_filter>({
@@ -78,8 +79,8 @@ void SteerByPortIndex(const FileDescriptor& udp_socket, uint32_t socket_count,
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kPortIndexOffset),
       BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, kDeferrableFlag << 8, 0, 1),
       BPF_STMT(BPF_RET | BPF_K, 0),
-      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, socket_count),
-      BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, 1),
+      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, std::max(socket_count, 1U)),
+      BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, std::min(socket_count, 1U)),
       BPF_STMT(BPF_RET | BPF_A, 0),
   });
   SetSocketOption(udp_socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF,
@@ -255,9 +256,10 @@ void LinkSockets::OpenSockets(int max_buffer_size) {
         return IsDirectLink(config_.endpoint, port.neighbor_endpoint);
       })) {
     OpenDirectSockets(receive_socket_count_, buffer_size);
-    if (!has_remote_neighbor) receive_socket_count_ = 1;
+    if (!has_remote_neighbor) receive_socket_count_ = 0;
   }
-  const size_t count = has_remote_neighbor ? port_count : receive_socket_count_;
+  const size_t count =
+      has_remote_neighbor ? port_count : std::max<size_t>(receive_socket_count_, 1);
   const auto add_to_group = [&] {
     return OpenGroupMember(sockets_[0].descriptor, config_.endpoint, buffer_size,
                            config_.settings.udp_offload);

@@ -36,7 +36,7 @@ namespace suvi {
 // The group's program costs the sender a tenth of a datagram's CPU time; see
 // journal/kernel-time.md. So the other datagrams of a *direct* link, whose ends have one loopback
 // address, go to the same UDP port of a second loopback address. That needs no group if one socket
-// suffices.
+// suffices. If all links are direct, the group's first socket takes all but the heartbeats.
 class LinkSockets {
  public:
   using DatagramHandler = std::function<void(PortIndex, Bytes, TimePoint arrival_time)>;

@@ -25,7 +25,7 @@ NeighborWatch::NeighborWatch(const SwitchConfig& config, const SwitchCounters& c
 
 void NeighborWatch::HandleEvents(TimePoint now, const std::function<void(PortIndex)>& handle_exit) {
   epoll_event event{};
-  while (events_ != 0 && epoll_wait(epoll_.get(), &event, 1, 0) == 1) {
+  while (status_.may_have_connection && epoll_wait(epoll_.get(), &event, 1, 0) == 1) {
     const auto port = static_cast<PortIndex>(event.data.u32);
     // A child process may have a copy of the descriptor, which would keep it in the set.
     epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, pidfds_[port].get(), nullptr);

@@ -16,7 +16,7 @@ class NeighborWatch {
   // Both must outlive the object.
   NeighborWatch(const SwitchConfig& config, const SwitchCounters& counters);
 
-  void AddToPoll(PollSet& poll_set) { poll_set.Add(epoll_, POLLIN, events_); }
+  void AddToPoll(PollSet& poll_set) { poll_set.AddListener(epoll_, status_); }
   // Passes the port of each neighbor that has exited to `handle_exit`, and begins to watch the
   // neighbors of links that have come up.
   void HandleEvents(TimePoint now, const std::function<void(PortIndex)>& handle_exit);
@@ -28,7 +28,7 @@ class NeighborWatch {
   const SwitchConfig& config_;
   const SwitchCounters& counters_;
   FileDescriptor epoll_;
-  PollEvents events_ = 0;
+  ListenerStatus status_;
   // By port.
   std::vector<FileDescriptor> pidfds_;
   std::vector<PortIndex> unwatched_ports_;

@@ -29,6 +29,7 @@ class PollSet {
   // Adds the one descriptor whose input a Wait can leave out.
   void AddDeferrable(const FileDescriptor& descriptor, PollEvents& result);
   // All listeners together cost a Wait as much as one descriptor, while their set stays the same.
+  // So it suits any descriptor whose input is rare.
   void AddListener(const FileDescriptor& listener, ListenerStatus& status);
   // Returns whether any descriptor has an event. A `timeout` of zero or less does not block.
   bool Wait(Duration timeout, bool include_deferrable = true);

@@ -21,8 +21,9 @@ namespace suvi {
 namespace {
 
 // Three standard streams, the lock (twice), the custody file, the control socket, the UDP socket
-// for deferrable probes, and the heartbeat's socket, two timers and status file.
-constexpr size_t kPermanentDescriptorCount = 12;
+// for deferrable probes, the listeners' epoll instance, and the heartbeat's socket, two timers and
+// status file.
+constexpr size_t kPermanentDescriptorCount = 13;
 // Open only within one operation. Opening a TAP port needs the most: two namespaces and a socket.
 // Others are a control client that replaces another, a handover's state file and a netlink socket.
 constexpr size_t kTemporaryDescriptorCount = 3;
