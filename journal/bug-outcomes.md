@@ -176,7 +176,7 @@ Of 221 rows, 113 are fixed, 29 partly fixed, 61 open, 8 impossible and 10 no bug
 | K36 | A reconnecting client is never given up | Partly fixed | `HostThatKeepsClosingWithUnreadFramesStopsNoOtherFlow`. Open in about a fifth of real runs on busy cores ([entry](bugs/looping-client-is-never-given-up.md)), and by reading if each connection's first packet is a run |
 | K37 | A backlog at the memory limit stops all hosts | Fixed | `test_backlog_at_the_memory_limit_stops_no_other_host` |
 | K38 | A slow destination stops its stream connection | Impossible | [The ToR must store without a bound, drop, or stop reading](physical-limits.md#limits) (checked) |
-| K40, CORE-7 | A full hold buffer stops flows to healthy racks | Open | Not attempted. `SmallPacketsOfAWholeRackForADeadRackPauseNoPort`, `HoldBufferTakesAGigabitLinkForHoldTimeout` |
+| K40, CORE-7 | A full hold buffer stops flows to healthy racks | Partly fixed | Up to 3.2 Gbit/s: `HoldBufferTakesAGigabitLinkForHoldTimeout`. Open at the ToR's limit for a recovery: `SmallPacketsOfAWholeRackForADeadRackPauseNoPort` ([entry](bugs/hold-buffer-cap-stops-fast-host.md)) |
 | J24 | A crash after `apply` has reduced the buffers pauses other hosts | Open | Not attempted |
 | CORE2-6 | `ingress_buffer` shrinks the hold buffer | Partly fixed | `ExplicitIngressBufferDoesNotShrinkItForSmallPackets`. `hold_buffer` still shrinks the ingress buffer |
 | J25 | A short H fills the hold buffer during an ARP retry | Fixed | `TakesTheLineRateDuringTheArpRetryOfAnUnreachableMachine` |

@@ -9,7 +9,7 @@ Incarnation DrawIncarnation(Random& random) { return 1 + random.DrawBelow(UINT32
 size_t GetMaxSlotCount(const SwitchContext& context) {
   const SwitchLimits& limits = context.limits;
   return context.custody->recovered_contents().packet_slots.size() + limits.packet_pool_capacity +
-         context.config.host_ports.size() * limits.GetMaxPortMemorySize() /
+         limits.GetMaxMemorySize(context.config.host_ports.size()) /
              PacketPool::GetSlotSize({.size_class = GetSizeClass(0)});
 }
 

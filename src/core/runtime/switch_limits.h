@@ -27,6 +27,8 @@ struct SwitchLimits {
   [[nodiscard]] size_t GetMaxPortMemorySize() const {
     return custody_memory_size + (kTrafficClassCount - 1) * class_memory_reserve;
   }
+  // The RAM of all packets that a ToR accepts.
+  [[nodiscard]] size_t GetMaxMemorySize(size_t port_count) const;
 
   int period_scale = 1;
   Duration probe_period;
@@ -75,6 +77,8 @@ struct SwitchLimits {
 
   // A ToR forwards nothing during its recovery, so it accepts only what takes this long.
   Duration max_recovery_time{};
+  // See journal/bugs/recovery-outlasts-hold-timeout.md.
+  static constexpr size_t kRecoveredBytesPerNs = 2;
 
   // Of the fastest host link.
   Rate host_rate;

@@ -360,9 +360,8 @@ class AdmissionLedger {
   // See journal/bugs/recovery-outlasts-hold-timeout.md for the measurements.
   static Duration EstimateRecoveryTime(const Packet& packet) {
     constexpr size_t kPacketTimeNs = 400;
-    constexpr size_t kBytesPerNs = 2;
-    return std::chrono::nanoseconds(kPacketTimeNs +
-                                    PacketPool::GetSlotSize(packet.slot) / kBytesPerNs);
+    return std::chrono::nanoseconds(kPacketTimeNs + PacketPool::GetSlotSize(packet.slot) /
+                                                        SwitchLimits::kRecoveredBytesPerNs);
   }
   // `count` is 1 or -1.
   void AddToPort(const Packet& packet, ptrdiff_t count) {

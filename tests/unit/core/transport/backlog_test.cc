@@ -318,13 +318,12 @@ TEST_F(TakeoverQueueTest, OldOwnersPacketsLeaveTheDefaultQueueBesideTrainingTraf
   EXPECT_EQ(egress_.egress.PopPacket(0)->source_rack, 0);
 }
 
-TEST(KnownIssueTest, HoldBufferTakesAGigabitLinkForHoldTimeout) {
+TEST(BacklogTest, HoldBufferTakesAGigabitLinkForHoldTimeout) {
   SwitchConfig config = MakeTestConfig(0);
   config.host_ports.assign(2, {Rate::FromBitsPerSecond(1e9)});
   const SwitchLimits limits(config);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(limits.stalled_hold_buffer_size,
-                                    limits.host_rate.GetBytesIn(config.settings.hold_timeout)),
-                          "stalled_hold_buffer_size");
+  EXPECT_GE(limits.stalled_hold_buffer_size,
+            limits.host_rate.GetBytesIn(config.settings.hold_timeout));
 }
 
 // max_recovery_time pauses the ports long before their hold buffers are full.
