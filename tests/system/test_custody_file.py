@@ -43,8 +43,6 @@ def test_state_is_deleted_at_the_second_fault_and_sigkill_is_none(start_fabric):
     assert_delivery(fabric.connect_host(0), fabric.connect_host(3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="only a start compares a packet with its checksum")
 def test_packet_that_is_altered_in_a_running_tors_file_reaches_no_host(start_fabric):
     fabric = start_fabric(settings=SETTINGS, **SHAPE)
     sender, receiver = fabric.connect_host(0), fabric.connect_host(2)
@@ -55,8 +53,11 @@ def test_packet_that_is_altered_in_a_running_tors_file_reaches_no_host(start_fab
         file.seek(file.read(4 << 20).index(b"original"))
         file.write(b"replaced")
     fabric.run("fault", "restart", "tor-0-1")
+    wait_until(lambda: fabric.get_totals()["in_custody"] == 0)
     sender.send_udp(receiver.ip, b"next")
-    assert receiver.receive_udp() != b"replaced"
+    assert receiver.receive_udp() == b"next"
+    totals = fabric.get_totals()
+    assert totals["dropped"]["ingress_crash"] + totals["unconfirmed"]["ingress_crash"] == 1
 
 
 def test_frames_of_a_deleted_input_file_are_counted(start_fabric):

@@ -222,6 +222,11 @@ void IngressChannel::SendNewPacket() {
                                    arrival_time);
   context_.waits.ReportIngressWait(WaitKind::kIngress, *packet, arrival_time, context_.now);
   --accounts_[packet->source_port].queued_count;
+  // A second hash of every packet would cost more than the interval that it covers.
+  if (context_.now - packet->queue_time > context_.limits.silence_timeout &&
+      IsAltered(*context_.custody, *packet)) [[unlikely]] {
+    return Release(packet, context_.counters.dropped[LossReason::kIngressCrash]);
+  }
   AddSentPacket(packet, identity_.next_sequence++);
   CommitSequence(
       *context_.custody, *packet, identity_.target,
@@ -258,6 +263,12 @@ void IngressChannel::ResendLostPackets() {
     ++thread_work_count.scanned_entries;
     if (!NeedsTransmission(*packet)) continue;
     if (!CanResend()) return;
+    // An earlier copy may have arrived, and one `base` gives up all sent packets.
+    if (IsAltered(*context_.custody, *packet)) [[unlikely]] {
+      MarkUnsettled();
+      GiveUpSentPackets(LossReason::kIngressCrash);
+      return RequestAck();
+    }
     if (FindDividedRun(*packet) == nullptr) packet->is_retransmitted = true;
     if (packet->send_state == SendState::kLost) {
       context_.waits.ReportIngressWait(WaitKind::kRetransmission, *packet, packet->state_time,

@@ -37,6 +37,13 @@ inline void CommitAcceptance(Custody& custody, const Packet& packet, bool is_pin
   transaction.Commit();
 }
 
+// Whether another process has changed the packet's bytes in the file.
+inline bool IsAltered(Custody& custody, const Packet& packet) {
+  return packet.ip_size > 0 &&
+         LoadRecord<PacketRecord>(custody.slots().GetRecord(packet.slot)).checksum !=
+             HashStoredBytes(packet.ip_packet(), packet.ip_size);
+}
+
 // For a packet that follows its flow into another class, whose buffer a recovery must charge too.
 inline void CommitClass(Custody& custody, const Packet& packet) {
   uint8_t* address = custody.slots().GetRecord(packet.slot);
