@@ -21,7 +21,7 @@ Of 221 rows, 113 are fixed, 29 partly fixed, 61 open, 8 impossible and 10 no bug
 | HOSTS-4 | A moved `taps` device drops its first packets | Partly fixed | `test_device_that_is_moved_up_keeps_its_first_packets_and_regains_its_qdiscs`. Open beside a paused ToR ([entry](bugs/moved-device-drops-first-packets.md)) |
 | K13 | `netns delete` loses traffic in progress | Partly fixed | `test_backlog_that_outlasts_hold_timeout_arrives`, `test_each_call_during_a_deletion_fails_or_delivers`. Open for a sender without a route; the rest of a run toward the host stays `unread` ([entry](bugs/frames-between-netns-steps.md)) |
 | J4 | An altered custody file of a running ToR reaches a host | Partly fixed | For packets that wait out an outage: `AlteredPacketTest`, `test_packet_that_is_altered_in_a_running_tors_file_reaches_no_host`. Open for a few probe periods before a first transmission ([entry](bugs/altered-running-custody.md)) |
-| K20 | A drain stays when all other paths fail; both sides of a partition can use `--force` | Open | Not attempted. `test_drained_link_carries_packets_once_all_other_paths_have_failed` |
+| K20 | A drain stays when all other paths fail; both sides of a partition can use `--force` | Partly fixed | The packets now wait 12 H for `undrain`: `DrainedPathTest`. The manual promises that a drain stays, so `test_drained_link_carries_packets_once_all_other_paths_have_failed` still fails ([entry](bugs/drained-path-counts-as-gone.md)) |
 | K8, J14 | A ToR's kill closes the connection that it is accepting | Partly fixed | `test_connection_survives_a_kill_directly_after_its_accept`. Open if its child is killed too, or both holders' queues are full ([entry](bugs/kill-closes-new-connection.md)) |
 | OPS-4, OPERATIONS-8, J45 | A command under a debugger keeps a ToR dead, or is killed in mid-change | Partly fixed | `test_supervisor_works_while_a_traced_command_holds_the_directory_lock`. Open while it is held inside its own start of that switch: `test_supervisor_starts_the_switch_of_a_traced_restart` ([entry](bugs/commands-delay-respawn.md)) |
 | K19 | A logout deletes a user's fabric | Partly fixed | `test_fabric_is_where_no_logout_deletes_it`, with logind mocked. Open if `/tmp` is copy-on-write ([entry](bugs/logout-deletes-fabric.md)) |

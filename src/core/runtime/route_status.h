@@ -6,10 +6,10 @@ namespace suvi {
 
 // What routing knows about the paths to a rack.
 enum class RouteStatus : uint8_t {
-  // The rack is gone: each path has a link that is drained or closed.
+  // The rack is gone: each path has a link that is closed, or drained and not working.
   kNone,
-  // Each path has such a link, or one that had no datagram for hold_timeout. A switch or an
-  // underlay that is slow enough looks the same.
+  // Each path has such a link, a drain, or a link that had no datagram for hold_timeout. A switch
+  // or an underlay that is slow enough looks the same.
   kSilent,
   // Each path has a link that is down or connecting, or a part of the map is still unknown.
   kSuspect,

@@ -120,6 +120,42 @@ TEST(RetentionTest, RackThatIsGoneIsGivenUpAfterHoldTimeout) {
   }
 }
 
+// tor-0-1 has one drained path, and another that is cut. The drain is at either end of its uplink,
+// or of the whole switch above.
+class DrainedPathTest : public testing::TestWithParam<int> {
+ protected:
+  DrainedPathTest() {
+    SetDrained(true);
+    pod_.fabric.Inject("cut", "agg-0-1:tor-0-1");
+    pod_.fabric.RunFor(kHoldTimeout / 2);
+    pod_.hosts.Send(0, kSlowHost, 10);
+  }
+  void SetDrained(bool is_drained) {
+    const SharedState& aggregation = pod_.fabric.GetSwitch("agg-0-0").shared_state();
+    const SharedState& tor = pod_.fabric.GetSwitch("tor-0-1").shared_state();
+    const std::array drains = {&tor.GetWireControl(0).is_drained,
+                               &aggregation.GetWireControl(1).is_drained,
+                               &aggregation.is_drained()};
+    drains[GetParam()]->Set(is_drained);
+  }
+
+  TestPod pod_;
+};
+INSTANTIATE_TEST_SUITE_P(RetentionTest, DrainedPathTest, testing::Range(0, 3));
+
+TEST_P(DrainedPathTest, PacketsWaitForTheEndOfTheDrain) {
+  pod_.fabric.RunFor(10 * kHoldTimeout);
+  EXPECT_EQ(pod_.hosts.CountMissingPackets(), 10);
+  SetDrained(false);
+  EXPECT_TRUE(pod_.WaitUntilDelivered());
+}
+
+TEST_P(DrainedPathTest, DeadRackIsGivenUpAfterHoldTimeout) {
+  pod_.fabric.Inject("kill", "tor-0-1");
+  pod_.fabric.RunFor(2 * kHoldTimeout);
+  EXPECT_EQ(pod_.CountGivenUp(), 10);
+}
+
 TEST(RetentionTest, DeadSwitchBesideAStarvedOneLosesNothing) {
   TestPod pod;
   pod.fabric.Inject("kill", "agg-0-0");
