@@ -7,7 +7,7 @@ Every bug that was known in 0.5.0, or that independent testers, all models, have
 - **Impossible** gives the argument. It is *checked* if a model other than its author has read and accepted it.
 - **Open** and **partly fixed** say what was tried, and name the expected failure if there is one.
 
-Of 221 rows, 113 are fixed, 29 partly fixed, 61 open, 8 impossible and 10 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
+Of 221 rows, 113 are fixed, 32 partly fixed, 58 open, 8 impossible and 10 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
 
 | Label | Bug | Outcome | Evidence |
 |---|---|---|---|
@@ -170,7 +170,7 @@ Of 221 rows, 113 are fixed, 29 partly fixed, 61 open, 8 impossible and 10 no bug
 | Campaign | A slow switch's heartbeats fill a shallow queue | Open | One reordering of the sends changed nothing ([entry](bugs/heartbeats-fill-shallow-queue.md)) |
 | PORTS-3 | A client that reconnects often stops its ToR | Fixed | `BatchWaitsForOneAcceptingProcessAtMost` |
 | PORTS-6, CHECK-FINAL-5 | On a device that existed before, one slow destination stops all flows and classes | Partly fixed | `test_slow_destination_stops_no_other_flow_of_a_device_that_existed_before`. Open for one destination in 32 ([entry](bugs/slow-destination-stops-existing-device.md)) |
-| CHECK-EXPIRY-5, CHECK-EXPIRY-8 | A new flow waits 12 H behind a full port | Partly fixed | For a silent rack: `NewFlowDoesNotWaitForASilentRack`. Open for a connected host that does not read: [a rule must delay this flow or drop a lone one's packets](space-behind-a-paused-port.md#problem) (not checked). `NewFlowDoesNotWaitForAStalledHost` |
+| CHECK-EXPIRY-5, CHECK-EXPIRY-8 | A new flow waits 12 H behind a full port | Partly fixed | For a silent rack: `NewFlowDoesNotWaitForASilentRack`. Open for a connected host that does not read: [a rule must delay this flow or drop a lone one's packets](space-behind-a-paused-port.md#problem), unless it stores 12 H of the link's rate (checked). `NewFlowDoesNotWaitForAStalledHost` |
 | CHECK-EXPIRY-6, CHECK-EXPIRY-7, CHECK-EXPIRY-9 | A running flow waits 12 H beside two silent hosts or after a restart, and so does `netns delete` | Fixed | `SparseFlowGoesOnBesideSeveralStalledHosts`, `OtherFlowGoesOnAfterARestartWithAFullPort`, `test_namespace_with_packets_for_a_stalled_destination_is_deleted` |
 | CHECK-EXPIRY | A source ToR that restarts every 4 H never gives a paused rack up | Open | Not attempted |
 | K36 | A reconnecting client is never given up | Partly fixed | `HostThatKeepsClosingWithUnreadFramesStopsNoOtherFlow`. Open in about a fifth of real runs on busy cores ([entry](bugs/looping-client-is-never-given-up.md)), and by reading if each connection's first packet is a run |

@@ -31,6 +31,8 @@ Packets for a silent rack or a stalled host wait 12 H, unless another flow of th
 | Keep each destination's last delivery, to leave out those that have stalled since | A table of ports times hosts, with a cache miss for each packet. It helps only a buffer that fills in less than H |
 | Store the history with the packets | It would spare a lone flow the drop after a restart. It needs a new field in the stored state, and was not built |
 
+A second model read the argument above, and accepts it: a delivery of the hidden packet within the stall needs N bytes read, and so stored or dropped. It considered the third option again, at 12 H of the link's rate. That would end the wait below 35 Mbit/s within 256 MiB (computed), but takes six times the RAM, and a sender without spare rate would then keep a backlog of a minute for half an hour (computed). It was not built.
+
 ## Cost
 
 - **One case is slower than in 0.5.0.** A host sends only to stalled, connected hosts for H, fills its port, and then begins another flow on the same connection or socket. That flow waits until the stall ends, or for 12 H. The same holds for a new flow within the rack while no other rack is reachable.
