@@ -231,7 +231,6 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
   core_.DeliverFrames();
   if (ReadHostPorts()) core_.scheduler().AllowNextBatch();
   TimePoint deadline = core_.FinishBatch();
-  links_.FlushDatagrams();
 
   if (reload_count_ > 0) AdvanceReloads();
   if (next_prefixes_) UpdatePortPrefixes();

@@ -20,10 +20,12 @@ TrafficClass PeekClass(const ClassPlan& plan, Bytes frame) {
 }  // namespace
 
 struct EmulatedSwitch::Parts {
-  Parts(SwitchConfig switch_config, SharedState shared_state, SwitchOutput& output, uint64_t seed,
-        TimePoint start_time, const InheritedState& inherited_state, HeartbeatState* agent_state)
+  Parts(SwitchConfig switch_config, SharedState shared_state, SwitchOutput& switch_output,
+        uint64_t seed, TimePoint start_time, const InheritedState& inherited_state,
+        HeartbeatState* agent_state)
       : config(std::move(switch_config)),
         state(shared_state),
+        output(switch_output),
         scheduler(config),
         wires(config, state, output, scheduler, ~seed),
         heartbeats(agent_state != nullptr ? *agent_state : unused_heartbeats.emplace(config)),
@@ -38,6 +40,7 @@ struct EmulatedSwitch::Parts {
 
   SwitchConfig config;
   SharedState state;
+  SwitchOutput& output;
   SwitchScheduler scheduler;
   EmulatedWires wires;
   std::optional<HeartbeatState> unused_heartbeats;
@@ -183,6 +186,8 @@ TimePoint EmulatedSwitch::FinishBatch() {
       host_port.RecordInputWait();
   }
   TimePoint deadline = parts.core.FinishBatch();
+  parts.output.FlushDatagrams();
+  parts.core.ScheduleHeartbeats();
   deadline = std::min(
       {deadline, parts.wires.deferred_records().deadline(), parts.wires.timing().GetReleaseTime()});
   if (!parts.datagrams.empty()) {

@@ -45,6 +45,9 @@ class SwitchCore : private LinkListener, private QueryLinks {
   [[nodiscard]] const ClassPlan& class_plan() const { return context_.classes; }
   // Returns the next deadline.
   TimePoint FinishBatch();
+  // Call it once the batch's datagrams have left. After a period's first batch, it tells the
+  // HeartbeatAgent when to run, unless the next period's comes first.
+  void ScheduleHeartbeats();
   // Between batches; see EmulatedSwitch::Reconfigure.
   [[nodiscard]] bool CanReconfigure(const SwitchConfig& config) const;
   void Reconfigure(const SwitchConfig& config);
@@ -88,9 +91,7 @@ class SwitchCore : private LinkListener, private QueryLinks {
   void HandleStall(Duration duration);
   void PrefetchBatchState();
   void ReadHeartbeats();
-  // Tells the HeartbeatAgent when to run, unless a later period's batch comes first.
   [[nodiscard]] bool AreEchoesAtRisk() const;
-  void ScheduleHeartbeats();
   // Heartbeats keep up the links of a neighbor that gets no core, which must not block other paths.
   void AvoidStalledNeighbors();
   [[nodiscard]] bool IsTransitPort(PortIndex port) const;
@@ -130,6 +131,8 @@ class SwitchCore : private LinkListener, private QueryLinks {
   PortSet long_cycle_ports_;
   bool requests_long_cycle_ = false;
   bool is_transit_drained_ = false;
+  // In the latest FinishBatch.
+  bool has_period_started_ = false;
   // In the current datagram so far.
   bool has_routed_record_ = false;
   // Routed records that this batch has received.

@@ -17,6 +17,8 @@ class SwitchOutput {
 
   // Sends the datagrams to the neighbor on `port`. Like any wire, it may lose them.
   virtual void SendDatagrams(PortIndex port, const DatagramBatch& batch) = 0;
+  // The driver may hold datagrams back until this call, which each batch makes after its last send.
+  virtual void FlushDatagrams() {}
   // Whether it is certain that no process has the socket of the neighbor on `port`.
   [[nodiscard]] virtual bool IsNeighborGone(PortIndex /*port*/) { return false; }
   // While IsCapturing is true, CaptureRecord gets every record that a link sends or accepts, whole
