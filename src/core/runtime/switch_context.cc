@@ -20,8 +20,8 @@ ArenaLimits GetArenaLimits(const SwitchConfig& config) {
   // Copying a smaller record costs less than a piece of its own in a gathered write.
   constexpr size_t kMinColdRecordSize = 512;
   // Within the cache, retaining single packets gains 2% of the CPU time, and pins a fifth more
-  // memory at their last ToR; see journal/transit-path.md.
-  constexpr size_t kMinWarmRecordSize = 4096;
+  // memory at their last ToR; see journal/transit-path.md. The copy of a run would need malloc.
+  constexpr size_t kMinWarmRecordSize = 2048;
   if (config.is_driver_ideal) return {};
   double size = 0;
   for (const PortConfig& port : config.ports) {
