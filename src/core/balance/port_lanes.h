@@ -52,12 +52,12 @@ inline void AddLanes(float& total, Lanes lanes) {
 
 // The lanes outside `mask` count as `limit`, which is also the result's bound.
 inline float ReduceMin(Lanes lanes, LaneMask mask, float limit) {
-  lanes = mask ? lanes : FillLanes(limit);
-  return std::min(std::min(std::min(lanes[0], lanes[1]), std::min(lanes[2], lanes[3])), limit);
+  lanes = mask ? GetMin(lanes, limit) : FillLanes(limit);
+  lanes = GetMin(lanes, Lanes{lanes[2], lanes[3], lanes[0], lanes[1]});
+  return GetMin(lanes, Lanes{lanes[1], lanes[0], lanes[3], lanes[2]})[0];
 }
 inline float ReduceMax(Lanes lanes, LaneMask mask, float limit) {
-  lanes = mask ? lanes : FillLanes(limit);
-  return std::max(std::max(std::max(lanes[0], lanes[1]), std::max(lanes[2], lanes[3])), limit);
+  return -ReduceMin(-lanes, mask, -limit);
 }
 
 // Returns `get_value(port)` for the group of `first_port`; the lanes from `port_count` on repeat
