@@ -12,8 +12,6 @@
 namespace suvi {
 
 struct HopGroup {
-  bool operator==(const HopGroup&) const = default;
-
   // Equal to RouteTable::GetNextHops, whatever the loads are. Their paths have equal capacities.
   PortSet hops;
   uint64_t hop_bits = 0;
@@ -37,7 +35,9 @@ class ForwardingTable {
     }
     return entries_[rack] == kImpaired ? nullptr : &groups_[entries_[rack]];
   }
-  void Prefetch() const {
+  // Call it at a wake-up with a cold cache.
+  void Prefetch() {
+    entered_count_ = 0;
     PrefetchElements(entries_);
     PrefetchElements(groups_);
   }
@@ -47,7 +47,7 @@ class ForwardingTable {
   // Also for the racks that would need a group with this index.
   static constexpr uint8_t kImpaired = UINT8_MAX - 1;
 
-  // The group of the latest rack with a certain first hop.
+  // The result for the latest rack with a certain first hop and capacity_hash.
   struct RecentGroup {
     uint16_t capacity_hash = 0;
     uint8_t index = kUnknown;
@@ -55,6 +55,7 @@ class ForwardingTable {
 
   [[gnu::noinline]] void EnterRack(RackId rack);
   [[nodiscard]] uint8_t FindOrAddGroup(RackId rack);
+  [[nodiscard]] HopGroup CreateGroup(const PortSet& hops, uint16_t distance) const;
 
   const RouteTable& routes_;
   const SwitchConfig& config_;
@@ -62,9 +63,11 @@ class ForwardingTable {
   // By rack: an index in groups_.
   std::vector<uint8_t> entries_;
   std::vector<HopGroup> groups_;
-  // By first hop. Late neighbors change hop_version in most batches of a busy switch, and a rack
-  // with the same hops and capacity_hash then need not read their vectors.
-  std::array<RecentGroup, kMaxLinksPerSwitch> recent_groups_;
+  // Calls of EnterRack since Prefetch.
+  size_t entered_count_ = 0;
+  // By a hash of its key. Late neighbors change hop_version in most batches of a busy switch, and a
+  // rack with the same hops and capacity_hash then need not read their vectors.
+  std::array<RecentGroup, 128> recent_groups_;
 };
 
 }  // namespace suvi
