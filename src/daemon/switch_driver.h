@@ -94,6 +94,9 @@ class SwitchDriver final : private SwitchOutput {
   [[nodiscard]] bool IsCapturing() const override { return control_.is_capturing(); }
   void CaptureRecord(PortIndex port, bool is_outgoing, Bytes record) override;
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
+  [[nodiscard]] bool HasUnreadFrames(HostPortIndex port) const override {
+    return hosts_[port].port->HasUnreadFrames();
+  }
   void CaptureFrame(HostPortIndex port, bool is_outgoing, Bytes frame, size_t packet_count);
   void CaptureBytes(CapturePoint point, bool is_outgoing, Bytes bytes);
 

@@ -40,6 +40,11 @@ void EmulatedWires::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimi
   waits_.BeginBatch(now);
   timing_.BeginBatch(now, elapsed, limits);
   hold_time_ = timing_.GetHoldTime();
+  for (size_t port = 0; port < delivery_pacers_.size(); ++port) {
+    if (delivery_pacers_[port].IsSampleDue(now))
+      delivery_pacers_[port].RecordSample(now, output_.HasUnreadFrames(port),
+                                          limits.batch_interval);
+  }
 }
 
 bool EmulatedWires::DeferRecord(RoutedRecord record, TimePoint ready_time, PacketPool& pool) {
@@ -163,7 +168,9 @@ void EmulatedWires::SendWithLoss(PortIndex port, const DatagramBatch& batch, dou
 }
 
 PortStatus EmulatedWires::GetHostPortStatus(HostPortIndex port) const {
-  return {config_.host_ports[port].rate, timing_.GetHostBudget(port)};
+  return {.rate = config_.host_ports[port].rate,
+          .send_budget = timing_.GetHostBudget(port),
+          .turn_wait = delivery_pacers_[port].GetWriteWait(now_, scheduler_.GetDeliveryWait())};
 }
 
 size_t EmulatedWires::WriteFrames(HostPortIndex port, std::span<const iovec> frames) {
@@ -173,6 +180,8 @@ size_t EmulatedWires::WriteFrames(HostPortIndex port, std::span<const iovec> fra
     byte_count += frame.iov_len - kLengthPrefixSize +
                   (GetPrefixedPacketCount(frame.iov_base) - 1) * kEthernetHeaderSize;
   }
+  delivery_pacers_[port].RecordWrite(now_, scheduler_.GetDeliveryWait(),
+                                     written_count < frames.size());
   timing_.RecordHostOutput(port, byte_count);
   scheduler_.RecordTransfer(byte_count);
   host_output_size_ += byte_count;

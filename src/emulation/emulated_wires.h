@@ -8,6 +8,7 @@
 #include "emulation/wait_recorder.h"
 #include "emulation/wire_recorder.h"
 #include "emulation/wire_timing.h"
+#include "scheduler/delivery_pacer.h"
 #include "scheduler/switch_scheduler.h"
 
 namespace suvi {
@@ -67,6 +68,8 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
   WireRecorder recorder_;
   WaitRecorder waits_;
   DeferredRecords deferred_records_;
+  // By host port.
+  std::vector<DeliveryPacer> delivery_pacers_{config_.host_ports.size()};
   // SendDatagrams sets them, after they have been prefetched.
   std::vector<RackSendTime*> due_send_times_;
 };

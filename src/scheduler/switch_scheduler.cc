@@ -78,6 +78,13 @@ Duration SwitchScheduler::GetSendWait(PortIndex port, Duration underlay_round_tr
   return batches_.GetSendWait(phase_indexes_[port], pacer.GetNextSendTime());
 }
 
+Duration SwitchScheduler::GetDeliveryWait() const {
+  Duration wait = Duration::max();
+  for (size_t index = 1; index < short_cycle_.phases.size(); index += 2)
+    wait = std::min(wait, batches_.GetSendWait(index, {}));
+  return wait;
+}
+
 Duration SwitchScheduler::GetSendSpacing(PortIndex port) const {
   return remote_ports_.contains(port) ? pacers_[port].spacing() : batches_.GetCycleDuration();
 }

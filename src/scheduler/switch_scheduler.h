@@ -26,6 +26,9 @@ class SwitchScheduler {
   // `underlay_round_trip` is as for DatagramPacer::RecordRoundTrip.
   [[nodiscard]] Duration GetSendWait(PortIndex port, Duration underlay_round_trip,
                                      bool is_probe_due);
+  // For a ToR. Returns zero if this batch is within the budget or at a phase that delivers to the
+  // hosts, and otherwise the time until the next such phase.
+  [[nodiscard]] Duration GetDeliveryWait() const;
   // The time between the sends of `port` under load, if that exceeds the batch interval.
   [[nodiscard]] Duration GetSendSpacing(PortIndex port) const;
   [[nodiscard]] StaggeredWaits GetStaggeredWaits(PortIndex port) const {

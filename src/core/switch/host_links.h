@@ -13,6 +13,7 @@ class HostLinks {
   // later passes that packet to SwitchCore::HandleDeferredRecords.
   virtual bool DeferRecord(RoutedRecord record, TimePoint ready_time, PacketPool& pool) = 0;
 
+  // Its turn_wait is the time until the port may write.
   [[nodiscard]] virtual PortStatus GetHostPortStatus(HostPortIndex port) const = 0;
   // Returns the time, before which the frame must not be written.
   virtual TimePoint ScheduleFrame(HostPortIndex port, size_t frame_size, TimePoint ready_time) = 0;

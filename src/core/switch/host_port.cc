@@ -491,6 +491,7 @@ TimePoint HostPort::Transmit() {
   const TimePoint send_time = ResolveNeighbor();
   was_host_unavailable_ = send_time > context_.now && HasPackets();
   const PortStatus status = host_links_.GetHostPortStatus(index_);
+  if (status.turn_wait > Duration::zero()) return context_.now + status.turn_wait;
   // The budget is too small for frames that wait. Their ready times keep the link's rate.
   double budget = is_coalescing_ ? std::numeric_limits<double>::infinity() : status.send_budget;
   while (budget > 0) {

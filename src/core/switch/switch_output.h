@@ -31,6 +31,8 @@ class SwitchOutput {
   // that was not, so a driver that wrote part of it only has to remember the offset. The driver
   // must not call into the switch from here.
   virtual size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) = 0;
+  // Whether the host is known to have left a written frame unread. It may take a system call.
+  [[nodiscard]] virtual bool HasUnreadFrames(HostPortIndex /*port*/) const { return false; }
 };
 
 }  // namespace suvi

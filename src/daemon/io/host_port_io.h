@@ -67,6 +67,8 @@ class HostPortIo {
   virtual void PeekFrames(TimePoint /*now*/, const std::function<void(Bytes)>& /*visit*/) {}
   // As SwitchOutput::WriteFrames.
   virtual size_t WriteFrames(std::span<const iovec> frames) = 0;
+  // As SwitchOutput::HasUnreadFrames.
+  [[nodiscard]] virtual bool HasUnreadFrames() const { return false; }
   // True if the host has read since the last such result, although WriteFrames takes no frame.
   virtual bool PollReadProgress(TimePoint /*now*/) { return false; }
 

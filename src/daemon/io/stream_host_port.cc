@@ -618,6 +618,11 @@ std::optional<uint32_t> StreamHostPort::QueryUnreadSize() const {
                            : QueryUnfinishedWriteSize)(connections_.back().socket);
 }
 
+bool StreamHostPort::HasUnreadFrames() const {
+  return is_connected_ &&
+         connections_.back().unread_packets.SampleSocket(connections_.back().socket) > 0U;
+}
+
 bool StreamHostPort::PollReadProgress(TimePoint now) {
   poll_time_ = now;
   if (std::exchange(has_read_, false)) return true;

@@ -66,6 +66,7 @@ class StreamHostPort final : public HostPortIo {
   }
   void PeekFrames(TimePoint now, const std::function<void(Bytes)>& visit) override;
   size_t WriteFrames(std::span<const iovec> frames) override;
+  [[nodiscard]] bool HasUnreadFrames() const override;
   bool PollReadProgress(TimePoint now) override;
   [[nodiscard]] bool IsInUse() const override;
   [[nodiscard]] HostIoState ExportState() const override;

@@ -450,6 +450,17 @@ TEST_F(StreamHostPortTest, OnlyInputOfTheConnectedClientIsCurrent) {
   EXPECT_THAT(stale_flags, ElementsAre(true, true, false));
 }
 
+TEST_F(StreamHostPortTest, HasUnreadFramesUntilTheClientReads) {
+  EXPECT_FALSE(port.HasUnreadFrames());
+  const FileDescriptor client = ConnectClient(path);
+  BeginBatch(false);
+  EXPECT_FALSE(port.HasUnreadFrames());
+  EXPECT_EQ(WriteFrame("frame"), 1);
+  EXPECT_TRUE(port.HasUnreadFrames());
+  EXPECT_EQ(ReceiveWaitingText(client), EncodeFrame("frame"));
+  EXPECT_FALSE(port.HasUnreadFrames());
+}
+
 TEST_F(StreamHostPortTest, WritesToANewClientWhileManyOldConnectionsAreUnread) {
   for (int index = 0; index < 100; ++index) SendText(ConnectClient(path), EncodeFrame("unread"));
   const FileDescriptor client = ConnectClient(path);
