@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <fstream>
-#include <ranges>
 
 #include "base/errors.h"
 #include "base/text_file.h"
@@ -87,7 +86,8 @@ SendBarrier::~SendBarrier() {
         socket.SendRequest(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_APPEND | NLM_F_ACK, route);
       }
     }
-    for (const auto& [name, text] : former_filters_ | std::views::reverse) {
+    std::ranges::reverse(former_filters_);
+    for (const auto& [name, text] : former_filters_) {
       // The device may be gone.
       std::ofstream(GetFilterPath(name)) << text;
     }
