@@ -199,10 +199,10 @@ SwitchDriver::WakeUp SwitchDriver::WaitForBatch(TimePoint deadline) {
       wait_until(deadline,
                  [&] { poll_set_.Wait(deadline - wake_up.time, /*include_deferrable=*/false); });
     }
+    working_set_.Load();
     for (HostAttachment& host : hosts_) host.port->PreparePoll(wake_up.time);
     // The poll follows the reading of the clock, so that a stall between the two cannot hide
     // datagrams from a batch that then judges its neighbors by the later time.
-    working_set_.Load();
     poll_set_.Wait(Duration::zero());
     if (wake_up.time >= deadline || poll_set_.HasUrgentEvent()) return wake_up;
     should_block = true;
