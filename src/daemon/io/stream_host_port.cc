@@ -305,7 +305,6 @@ void StreamHostPort::AddToWorkingSet(WorkingSet& working_set) const {
   working_set.Add(inputs_.front());
   if (!is_connected_) return;
   working_set.Add(connections_.back());
-  connections_.back().unread_packets.AddToWorkingSet(working_set);
   working_set.Add(storage_.stream_commits());
   working_set.Add(storage_.port_commits().unread_packet_count);
 }

@@ -51,11 +51,12 @@ std::optional<uint32_t> UnreadPacketLog::SampleSocket(const FileDescriptor& sock
 }
 
 void UnreadPacketLog::RemoveReadWrites(uint32_t sample) {
-  while (!writes_.empty() && memory_size_ - writes_.front().memory_size >= sample) {
-    memory_size_ -= writes_.front().memory_size;
-    packet_count_ -= writes_.front().packet_count;
-    writes_.pop_front();
+  const Write* write = writes_.begin();
+  for (; write != writes_.end() && memory_size_ - write->memory_size >= sample; ++write) {
+    memory_size_ -= write->memory_size;
+    packet_count_ -= write->packet_count;
   }
+  writes_.erase(writes_.begin(), write);
 }
 
 }  // namespace suvi

@@ -1,14 +1,13 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <sys/uio.h>
 
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <span>
 
 #include "base/file_descriptor.h"
-#include "daemon/io/working_set.h"
 
 namespace suvi {
 
@@ -31,9 +30,6 @@ class UnreadPacketLog {
   // closes sets the error before it frees what it has not read. No write may lie between them.
   [[nodiscard]] std::optional<uint32_t> SampleSocket(const FileDescriptor& socket) const;
   void RemoveReadWrites(uint32_t sample);
-  void AddToWorkingSet(WorkingSet& working_set) const {
-    if (!writes_.empty()) working_set.Add(writes_.front());
-  }
 
  private:
   struct Write {
@@ -42,7 +38,8 @@ class UnreadPacketLog {
     uint64_t packet_count;
   };
 
-  std::deque<Write> writes_;
+  // Oldest first. A client that keeps up leaves at most two between two samples.
+  absl::InlinedVector<Write, 2> writes_;
   size_t memory_size_ = 0;
   uint64_t packet_count_ = 0;
 };
