@@ -89,7 +89,6 @@ class SwitchDriver final : private SwitchOutput {
   void HandOver(ControlConnection& connection, Duration ready_timeout);
 
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
-  MutableBytes GetSendBuffer(PortIndex port) override { return links_.GetSendBuffer(port); }
   void FlushDatagrams() override { links_.FlushDatagrams(); }
   [[nodiscard]] bool IsNeighborGone(PortIndex port) override { return links_.IsNeighborGone(port); }
   [[nodiscard]] bool IsCapturing() const override { return control_.is_capturing(); }

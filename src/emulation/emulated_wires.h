@@ -42,7 +42,6 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
   }
   void HoldRecord(PortIndex port, Bytes record, TimePoint ready_time) override;
   void ObserveRecord(PortIndex port, bool is_outgoing, Bytes record) override;
-  MutableBytes GetSendBuffer(PortIndex port) override { return output_.GetSendBuffer(port); }
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
 
   bool DeferRecord(RoutedRecord record, TimePoint ready_time, PacketPool& pool) override;

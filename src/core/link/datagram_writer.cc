@@ -23,15 +23,6 @@ void DatagramWriter::Begin(PortIndex port, uint64_t next_sequence, size_t datagr
   datagram_count_ = 0;
 }
 
-void DatagramWriter::SetExpectedSize(size_t size) {
-  direct_end_ = nullptr;
-  if (transmission_count_ > 1 || protector_->protection() != Protection::kToken ||
-      size > datagram_size_)
-    return;
-  const MutableBytes buffer = ports_.GetSendBuffer(port_);
-  if (size <= buffer.size()) direct_end_ = buffer.data();
-}
-
 void DatagramWriter::SplitRecord(Bytes record) {
   // A split costs the receiver a copy, so the last datagram of a batch ends early instead.
   if (header_count_ == max_header_count_ && record.size() > datagram_room_) SendBatch();
@@ -46,7 +37,6 @@ void DatagramWriter::SplitRecord(Bytes record) {
 
 void DatagramWriter::Finish() {
   if (piece_count_ > 0) SendBatch();
-  direct_end_ = nullptr;
 }
 
 void DatagramWriter::StartDatagram(size_t continuation_size) {
@@ -61,9 +51,6 @@ void DatagramWriter::StartDatagram(size_t continuation_size) {
   datagram_room_ -= protector_->header_size();
   byte_count_ += protector_->header_size();
   piece_end_ = nullptr;
-  if (direct_end_ == nullptr) return;
-  pieces_[piece_count_ - 1].iov_base = direct_end_;
-  piece_end_ = direct_end_ = std::copy_n(header.data(), protector_->header_size(), direct_end_);
 }
 
 uint64_t DatagramWriter::GetSequence(size_t index, size_t repetition) const {

@@ -20,8 +20,6 @@ class DatagramWriter {
   // Each datagram is sent `count` times, at most kRepeatStride, until the next Begin. Call it
   // before the first record.
   void SetTransmissionCount(int count) { transmission_count_ = count; }
-  // The records will have at most about `size` bytes. Call it before the first record.
-  void SetExpectedSize(size_t size);
   // `record` must stay valid until Finish.
   void AddRecord(Bytes record) {
     if (ports_.IsObserved(record)) ports_.ObserveRecord(port_, /*is_outgoing=*/true, record);
@@ -35,7 +33,7 @@ class DatagramWriter {
     is_deferrable_ = false;
     ports_.ScheduleRecord(port_, *packet);
     AddRecord(packet->output());
-    direct_end_ != nullptr ? context_.pool.Release(packet) : gathered_packets_.PushBack(packet);
+    gathered_packets_.PushBack(packet);
   }
   // As AddRecord.
   void AddAck(MutableBytes record, TimePoint ready_time) {
@@ -62,10 +60,7 @@ class DatagramWriter {
   void AddPayload(Bytes bytes) {
     const size_t size = bytes.size();
     auto* data = const_cast<uint8_t*>(bytes.data());
-    if (direct_end_ != nullptr) {
-      data = std::exchange(direct_end_, direct_end_ + size);
-      std::copy_n(bytes.data(), size, data);
-    } else if (size <= kMaxCopiedSize) {
+    if (size <= kMaxCopiedSize) {
       data = copied_bytes_.bytes().data() + std::exchange(copied_size_, copied_size_ + size);
       std::copy_n(bytes.data(), size, data);
     }
@@ -102,7 +97,6 @@ class DatagramWriter {
   size_t sent_byte_count_ = 0;
   // Of the last piece, unless that is a header.
   const uint8_t* piece_end_ = nullptr;
-  uint8_t* direct_end_ = nullptr;
   size_t datagram_room_ = 0;
   size_t header_count_ = 0;
   size_t piece_count_ = 0;

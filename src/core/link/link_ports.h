@@ -50,8 +50,6 @@ class LinkPorts {
     return observes_routed_records_ || GetRecordType(record) == RecordType::kProbe;
   }
   virtual void ObserveRecord(PortIndex /*port*/, bool /*is_outgoing*/, Bytes /*record*/) {}
-  // See SwitchOutput::GetSendBuffer.
-  virtual MutableBytes GetSendBuffer(PortIndex /*port*/) { return {}; }
   virtual void SendDatagrams(PortIndex port, const DatagramBatch& batch) = 0;
 
  protected:

@@ -17,9 +17,6 @@ class SwitchOutput {
 
   // Sends the datagrams to the neighbor on `port`. Like any wire, it may lose them.
   virtual void SendDatagrams(PortIndex port, const DatagramBatch& batch) = 0;
-  // Returns the memory into which the next SendDatagrams would copy its datagram, if it would. A
-  // datagram that is written there needs no such copy.
-  virtual MutableBytes GetSendBuffer(PortIndex /*port*/) { return {}; }
   // The driver may hold datagrams back until this call, which each batch makes after its last send.
   virtual void FlushDatagrams() {}
   // Whether it is certain that no process has the socket of the neighbor on `port`.

@@ -465,11 +465,6 @@ bool LinkSockets::HasCarrier(PortIndex port, bool may_wait) {
   return !lock || carrier_watch_->CanSend(port, GetMonotonicTime());
 }
 
-MutableBytes LinkSockets::GetSendBuffer(PortIndex port) {
-  const bool is_local = GetNeighborEndpoint(port).address == config_.endpoint.address;
-  return is_local ? local_queue_->GetBuffer() : MutableBytes();
-}
-
 void LinkSockets::SendDatagrams(PortIndex port, DatagramBatch batch, bool is_link_up) {
   if (!HasCarrier(port, /*may_wait=*/true)) {
     return ignored_datagrams_[IgnoreReason::kSendRefused].Add(batch.GetDatagramCount());

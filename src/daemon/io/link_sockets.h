@@ -77,7 +77,6 @@ class LinkSockets {
   // into an outage, and its retries, one a second, then lengthen that outage.
   void SendDatagrams(PortIndex port, DatagramBatch batch, bool is_link_up = false);
   // Until this call, SendDatagrams may hold back the datagrams to this machine.
-  MutableBytes GetSendBuffer(PortIndex port);
   void FlushDatagrams() {
     if (local_queue_) local_queue_->Flush();
   }

@@ -10,10 +10,7 @@ void SendQueue::Push(const sockaddr_in& destination, const DatagramBatch& datagr
   if (message_count_ == kMaxMessageCount || byte_count_ + datagram.size > buffer_.bytes().size())
     Flush();
   Entry& entry = entries_[message_count_];
-  uint8_t* const copy = &buffer_.bytes()[byte_count_];
-  entry = {destination, datagram.pieces.front().iov_base == copy
-                            ? datagram.pieces.front()
-                            : CopyPieces(datagram.pieces, copy)};
+  entry = {destination, CopyPieces(datagram.pieces, &buffer_.bytes()[byte_count_])};
   messages_[message_count_++].msg_hdr = MakeMessage(entry.destination, {&entry.copy, 1});
   byte_count_ += datagram.size;
 }

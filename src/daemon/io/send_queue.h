@@ -24,10 +24,6 @@ class SendQueue {
 
   // `datagram` is a batch of one. If the queue is full, this flushes it first.
   void Push(const sockaddr_in& destination, const DatagramBatch& datagram);
-  MutableBytes GetBuffer() {
-    if (message_count_ == kMaxMessageCount || byte_count_ > 2 * kMaxDatagramSize) Flush();
-    return buffer_.bytes().subspan(byte_count_, kMaxDatagramSize);
-  }
   void Flush();
 
  private:
@@ -42,7 +38,7 @@ class SendQueue {
   Counter& refused_count_;
   size_t message_count_ = 0;
   size_t byte_count_ = 0;
-  MemoryMap buffer_ = MemoryMap::CreateOnHeap(3 * kMaxDatagramSize, /*is_zeroed=*/false);
+  MemoryMap buffer_ = MemoryMap::CreateOnHeap(2 * kMaxDatagramSize, /*is_zeroed=*/false);
   std::array<mmsghdr, kMaxMessageCount> messages_{};
   std::array<Entry, kMaxMessageCount> entries_{};
 };
