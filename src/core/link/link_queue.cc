@@ -330,8 +330,10 @@ bool LinkQueue::WriteData(double budget, Rate rate, DatagramWriter& writer) {
       }
     }
     scheduler_.Charge(index, packet->output_size, waiting, context_.classes.minimum_shares);
-    // A record of an earlier batch has left the cache, and the kernel would fetch line by line.
-    if (wait > Duration::zero()) PrefetchBytes(packet->output().data(), packet->output_size);
+    // A record of an earlier batch, or of a long one, has left the cache, and the copy of its
+    // datagram would fetch it line by line.
+    if (wait > Duration::zero() || context_.is_cache_cold)
+      PrefetchBytes(packet->output().data(), packet->output_size);
     writer.AddPacket(packet);
   }
   if (waiting_ == 0) stalls_.clear();
