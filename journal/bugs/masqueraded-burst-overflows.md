@@ -5,7 +5,7 @@
 - **Cause:** its packets had moved from a pausable queue, whose FIFO in the kernel held 65,536, to the queue that the ToR always reads into a store of 4,096.
 - **Fix:** in that store, a frame with the host's own source address counts as a sixteenth of a full-size one. So all of the host's packets without a socket have one bound, 65,536, and a flood still loses only its own packets and delays no other flow's queue.
 - **Test:** `test_burst_behind_nat_above_the_link_rate_loses_nothing`, `HoldsTheSocketlessBacklogOfTheHostsOwnAddress`.
-- **Cost:** such a backlog takes up to 105 MB of the ToR's input file at an MTU of 1,500, within its memory budget, where 0.5.0 took kernel memory. A flood from behind NAT to random ports can have 65,536 flows in the round of its class, instead of 4,096 to 24,576.
+- **Cost:** such a backlog takes up to 105 MB of the ToR's input file at an MTU of 1,500, within its memory budget, where 0.5.0 took kernel memory. That first made [a flood to many ports](masqueraded-port-flood-takes-all-turns.md) much worse.
 
 ## Options that were not built
 | Option | Why not |

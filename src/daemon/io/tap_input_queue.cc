@@ -56,7 +56,7 @@ void TapInputQueue::RecoverSlot(Slot* slot) {
   const std::optional<IpPacket> packet = ParseIpFrame(store_.GetFrame(*slot));
   const TrafficClass traffic_class = packet ? classes_.Classify(*packet) : kControlClass;
   if (Flow* flow = FindFrameFlow(packet, traffic_class, slot->queue_index)) {
-    return AppendEntry(*flow, slot, traffic_class);
+    return AppendEntry(*flow, packet ? GetFlowKey(*packet) : FlowKey(), slot, traffic_class);
   }
   if (packet->is_later_fragment()) {
     FlowKey key = GetFlowKey(*packet);
@@ -131,6 +131,15 @@ bool TapInputQueue::HasAcceptedFlow() const {
   });
 }
 
+FlowKey TapInputQueue::GetScheduledKey(const FlowKey& key, bool can_merge) const {
+  if (merged_counts_.empty() && flows_.size() < kMaxPriorityFlowCount) return key;
+  if (merged_counts_.contains(key)) return RemovePorts(key);
+  if (!can_merge || flows_.contains(key)) return key;
+  const auto shared = flows_.find(RemovePorts(key));
+  const bool is_merging = shared != flows_.end() && shared->second->merged_count > 0;
+  return is_merging || flows_.size() >= kMaxPriorityFlowCount ? RemovePorts(key) : key;
+}
+
 TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key, TrafficClass traffic_class) {
   const auto [entry, is_inserted] = flows_.try_emplace(key);
   FlowList::iterator& flow = entry->second;
@@ -179,7 +188,8 @@ TapInputQueue::Flow* TapInputQueue::FindFrameFlow(std::optional<IpPacket> packet
   const FlowKey key = packet ? GetFlowKey(*packet) : FlowKey();
   open_datagrams_.AddOtherFrame(queue_index);
   if (!held_fragments_.empty()) AppendFragments(held_fragments_.ReleaseBefore(key));
-  return &GetFlow(key, traffic_class);
+  const bool can_merge = queue_index == kUnpausedQueue && limits_.host.Contains(key.source);
+  return &GetFlow(GetScheduledKey(key, can_merge), traffic_class);
 }
 
 OpenDatagrams::Match TapInputQueue::MatchFragment(IpPacket packet, size_t queue_index) {
@@ -215,20 +225,26 @@ void TapInputQueue::ReleaseHeldFragments() {
 void TapInputQueue::AppendFragments(const HeldFragments::Fragments& fragments) {
   for (const auto& [key, slot] : fragments) {
     const TrafficClass traffic_class = classes_.ClassifyFrame(store_.GetFrame(*slot));
-    Flow& flow = GetFlow(key, traffic_class);
+    Flow& flow = GetFlow(GetScheduledKey(key, /*can_merge=*/false), traffic_class);
     flow.destination = get_destination_(key);
-    AppendEntry(flow, slot, traffic_class);
+    AppendEntry(flow, key, slot, traffic_class);
     fragments_.emplace(GetFragmentKey(flow, flow.entries.back()), &flow);
     ++flow.fragment_count;
   }
 }
 
-void TapInputQueue::AppendEntry(Flow& flow, Slot* slot, TrafficClass traffic_class) {
+void TapInputQueue::AppendEntry(Flow& flow, const FlowKey& key, Slot* slot,
+                                TrafficClass traffic_class) {
   // A drop can have emptied the flow since GetFlow.
   if (flow.entries.empty() && flow.traffic_class != traffic_class) {
     ChangeClass(flows_.at(flow.key), traffic_class);
   }
-  flow.entries.push_back({slot, ++last_position_, traffic_class});
+  flow.entries.push_back(
+      {slot, ++last_position_, traffic_class, key.source_port, key.destination_port});
+  if (key != flow.key) {
+    ++merged_counts_[key];
+    ++flow.merged_count;
+  }
   idle_classes_ &= ~GetClassBit(traffic_class);
   const size_t charge =
       GetCharge(flow.key, slot->queue_index, slot->frame_size, slot->packet_count);
@@ -262,7 +278,8 @@ void TapInputQueue::AddFrames(const FrameSegmenter& read, size_t queue_index, Ti
   const TrafficClass traffic_class = packet ? classes_.Classify(*packet) : kControlClass;
   Flow* flow = FindFrameFlow(packet, traffic_class, queue_index);
   const OpenDatagrams::Match match =
-      flow != nullptr ? OpenDatagrams::Match{flow->key} : MatchFragment(*packet, queue_index);
+      flow != nullptr ? OpenDatagrams::Match{packet ? GetFlowKey(*packet) : FlowKey()}
+                      : MatchFragment(*packet, queue_index);
   // The core drops a frame above the MTU, and so does the store.
   size_t max_count = read.GetFrameSize(0) <= limits_.max_frame_size ? read.GetMaxRunCount() : 1;
   if (max_count > 1)
@@ -283,7 +300,8 @@ void TapInputQueue::AddFrames(const FrameSegmenter& read, size_t queue_index, Ti
         }
         neighbor_slots_.push_back(slot);
       }
-      flow != nullptr ? AppendEntry(*flow, slot, traffic_class) : AddFragment(slot, *packet, match);
+      flow != nullptr ? AppendEntry(*flow, match.key, slot, traffic_class)
+                      : AddFragment(slot, *packet, match);
     } else if (!is_unpaused) {
       store_.KeepRead(read);
       return ReleaseHeldFragments();
@@ -463,6 +481,13 @@ void TapInputQueue::RemoveEntry(Flow& flow, std::pmr::list<Entry>::iterator posi
     load = {load.backlog - charge, load.taken_charge + charge, load.taken_size + entry->frame_size};
   }
   flow.entries.erase(position);
+  FlowKey key = flow.key;
+  key.source_port = entry.source_port;
+  key.destination_port = entry.destination_port;
+  if (flow.merged_count > 0 && key != flow.key) {
+    --flow.merged_count;
+    if (--merged_counts_[key] == 0) merged_counts_.erase(key);
+  }
   std::erase(neighbor_slots_, entry.slot);
   if (flow.fragment_count > 0) {
     flow.fragment_count -= fragments_.erase(GetFragmentKey(flow, entry));
@@ -526,6 +551,7 @@ void TapInputQueue::DropFromLargestFlows() {
 
 void TapInputQueue::ReleaseMemory() {
   flows_.clear();
+  merged_counts_.clear();
   class_flows_ = {};
   listed_classes_ = 0;
   open_datagrams_ = {};

@@ -28,7 +28,8 @@ using FlowFilter = std::function<bool(const FlowKey& flow, TrafficClass traffic_
 // class, the scheduler is that of FQ-CoDel (RFC 8290): deficit round-robin over flows, new flows
 // first. It serves one frame at a time, so a large segment delays another flow by one quantum at
 // most. A flow that the FlowFilter rejects waits, and the others pass it. Unlike in the RFC, flows
-// have exact keys, and no frame is dropped for its delay. See journal/host-queues.md.
+// have exact keys, and no frame is dropped for its delay. See journal/host-queues.md. One
+// exception keeps a flood from behind NAT out of the others' turns; see GetScheduledKey.
 //
 // Only the frames of the device's kUnpausedQueue are dropped, for lack of space. The caller
 // bounds the others by not reading their queues. The IPv4 fragments for a destination leave in the
@@ -124,6 +125,9 @@ class TapInputQueue {
     // Ascends in the order in which frames join their flows.
     uint64_t position : 56;
     TrafficClass traffic_class;
+    // Of the frame's own key. They differ from its Flow's if it is merged.
+    uint16_t source_port;
+    uint16_t destination_port;
   };
 
   // See ClassFlows::suspended_flows.
@@ -152,6 +156,7 @@ class TapInputQueue {
     size_t destination = 0;
     // Of its entries.
     size_t fragment_count = 0;
+    size_t merged_count = 0;
   };
   using FlowList = std::list<Flow>;
 
@@ -191,6 +196,10 @@ class TapInputQueue {
     ClassFlows& flows = class_flows_[flow.traffic_class];
     return flow.is_new ? flows.new_flows : flows.old_flows;
   }
+  // Returns the key of the Flow that a frame with `key` must join. Once there are too many flows,
+  // further ones that `can_merge` share that of their addresses and protocol until it has none of
+  // their frames. A key stays in one Flow while that has its frames, so it stays in order.
+  [[nodiscard]] FlowKey GetScheduledKey(const FlowKey& key, bool can_merge) const;
   // `traffic_class` is that of the frame that is about to join it.
   Flow& GetFlow(FlowKey key, TrafficClass traffic_class);
   void ChangeClass(FlowList::iterator flow, TrafficClass traffic_class);
@@ -205,7 +214,7 @@ class TapInputQueue {
   void AddInterruptedRead(TimePoint now);
   void AddFragment(Slot* slot, IpPacket packet, const OpenDatagrams::Match& match);
   void AppendFragments(const HeldFragments::Fragments& fragments);
-  void AppendEntry(Flow& flow, Slot* slot, TrafficClass traffic_class);
+  void AppendEntry(Flow& flow, const FlowKey& key, Slot* slot, TrafficClass traffic_class);
   // Returns false if the rejected front of `list` must stay in the rotation.
   bool SuspendFlow(FlowList& list);
   void ResumeIfEmpty(FlowList::iterator flow);
@@ -257,6 +266,8 @@ class TapInputQueue {
   // Nodes for reuse.
   FlowList free_flows_;
   absl::flat_hash_map<FlowKey, FlowList::iterator> flows_;
+  // The number of entries of each key that another Flow has.
+  absl::flat_hash_map<FlowKey, size_t> merged_counts_;
   std::array<size_t, kTapQueueCount> backlogs_{};
   PerLane<LaneLoad> lane_loads_{};
   // Of each device queue's last frame.

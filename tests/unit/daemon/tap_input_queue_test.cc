@@ -877,22 +877,74 @@ TEST_F(TapInputQueueTest, OverflowIsCountedAndHitsOnlyTheLargestFlow) {
   EXPECT_EQ(ids.size() + drop_count_.Get(), 601);
 }
 
-TEST(TapInputQueueCapacityTest, HoldsTheSocketlessBacklogOfTheHostsOwnAddress) {
+// All frames have the host's address, so those of kUnpausedQueue are from behind NAT.
+class TranslatedFlowsTest : public testing::Test {
+ protected:
+  static Frame BuildDatagram(uint16_t port, uint16_t id = 0, size_t payload_size = 1448) {
+    return BuildFrame(
+        {.port = port, .id = id, .payload_size = payload_size, .protocol = IPPROTO_UDP});
+  }
+  // Returns the source port and the IP identification.
+  std::optional<std::pair<uint16_t, uint16_t>> PopDatagram() {
+    const std::optional<Bytes> frame = queue_.Pop({});
+    if (!frame) return std::nullopt;
+    storage_.CountFrame();
+    return std::pair(GetFlowKey(ParseIpFrame(*frame).value()).source_port,
+                     LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]));
+  }
+
+  TestStorage storage_;
+  const Counter& drop_count_ = storage_.Get().counters.refused[RefusalReason::kTapOverflow];
+  TapInputQueue queue_{{.capacity = size_t{kTapQueueLength} * 1514,
+                        .quantum = 1514,
+                        .max_frame_size = 1514,
+                        .host = {ParseIpFrame(BuildDatagram(1)).value().source().ipv4()}},
+                       [](const FlowKey&, TrafficClass) { return true; },
+                       storage_.Get()};
+};
+
+TEST_F(TranslatedFlowsTest, HoldsTheSocketlessBacklogOfTheHostsOwnAddress) {
   for (const size_t payload_size : {1, 1448}) {
-    TestStorage storage;
-    const Frame frame = BuildFrame({.payload_size = payload_size, .protocol = IPPROTO_UDP});
-    TapInputQueue queue(
-        {.capacity = size_t{kTapQueueLength} * 1514,
-         .quantum = 1514,
-         .max_frame_size = 1514,
-         .host = {ParseIpFrame(frame).value().source().ipv4()}},
-        [](const FlowKey&, TrafficClass) { return true; }, storage.Get());
-    const Counter& drop_count = storage.Get().counters.refused[RefusalReason::kTapOverflow];
+    const Frame frame = BuildDatagram(1, 0, payload_size);
     int frame_count = 0;
-    for (; drop_count.Get() == 0; ++frame_count) queue.Push({}, frame, {});
+    for (const uint64_t old_count = drop_count_.Get(); drop_count_.Get() == old_count;
+         ++frame_count)
+      queue_.Push({}, frame, {});
     EXPECT_GT(frame_count, kMaxSocketlessBacklog);
     EXPECT_LT(frame_count, kMaxSocketlessBacklog * 1.01);
+    while (PopDatagram()) {
+    }
   }
+}
+
+TEST_F(TranslatedFlowsTest, FloodOfManyPortsLeavesASocketHalfOfTheLink) {
+  for (uint16_t port = 2; port < 20'000; ++port) queue_.Push({}, BuildDatagram(port), {});
+  for (int count = 0; count < 1100; ++count) ASSERT_TRUE(PopDatagram());
+  for (int count = 0; count < 100; ++count)
+    queue_.Push({}, BuildDatagram(1), {}, kFirstHashedQueue);
+  int socket_count = 0;
+  for (int count = 0; count < 100; ++count)
+    socket_count += PopDatagram().value().first == 1 ? 1 : 0;
+  EXPECT_NEAR(socket_count, 50, 2);
+}
+
+TEST_F(TranslatedFlowsTest, FlowsStayInOrderWhileTheyAreMergedAndSeparated) {
+  std::mt19937 random(1);
+  std::map<uint16_t, uint16_t> pushed_counts;
+  std::map<uint16_t, uint16_t> popped_counts;
+  for (int round = 0; round <= 60; ++round) {
+    for (size_t count = round < 60 ? random() % 3000 : 0; count > 0; --count) {
+      const auto port = static_cast<uint16_t>(1 + random() % 2500);
+      queue_.Push({}, BuildDatagram(port, pushed_counts[port]++, 1 + random() % 1448), {},
+                  random() % 8 == 0 ? kFirstHashedQueue : kUnpausedQueue);
+    }
+    for (size_t count = round < 60 ? random() % 4000 : SIZE_MAX; count > 0; --count) {
+      const auto datagram = PopDatagram();
+      if (!datagram) break;
+      ASSERT_EQ(datagram->second, popped_counts[datagram->first]++) << round;
+    }
+  }
+  EXPECT_EQ(popped_counts, pushed_counts);
 }
 
 // Otherwise every frame of a port scan would cost a search over all flows.
