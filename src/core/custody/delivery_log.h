@@ -33,6 +33,7 @@ class DeliveryLog {
   // The same, with room for SetOwner(key, owner).
   bool ReserveWindow(EgressChannelKey key, Incarnation owner, size_t packet_count);
 
+  void LoadBatchState() const { channels_.LoadChunkPointers(); }
   void PrefetchChannel(EgressChannelKey key) { PrefetchLine(&GetChannel(key)); }
   // Call some time after PrefetchChannel.
   void PrefetchRecord(EgressChannelKey key) { PrefetchLine(GetChannel(key).record); }

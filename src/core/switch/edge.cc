@@ -108,8 +108,10 @@ void Edge::PrefetchBatchState() const {
   LoadBytes(&counters, offsetof(SwitchCounters, hashed_packets));
   LoadElements(std::span(counters.host_ports).first(host_ports_.size()));
   PrefetchElements(context_.config.addresses.first_hosts);
-  ingress_.ledger().LoadPorts();
-  egress_.LoadPorts();
+  for (size_t port = 0; port < host_ports_.size(); ++port)
+    LoadBytes(&counters.host_classes[port][kDefaultClass], sizeof(HostClassCounters));
+  ingress_.LoadBatchState();
+  egress_.LoadBatchState();
 }
 
 bool Edge::PrepareRecord(Packet* packet) {

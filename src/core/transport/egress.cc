@@ -49,7 +49,9 @@ void Egress::PrefetchWindow(EgressChannelKey key) {
   log_.PrefetchRecord(key);
 }
 
-void Egress::LoadPorts() const {
+void Egress::LoadBatchState() const {
+  channels_.LoadChunkPointers();
+  log_.LoadBatchState();
   for (const Port& port : ports_) {
     LoadBytes(&port, kCacheLineSize);
     LoadBytes(&port.buffers[kDefaultClass], sizeof(Buffer));
@@ -178,7 +180,7 @@ bool Egress::ChangeOwner(EgressChannelKey key, Incarnation owner, uint64_t base)
   channel.owner = owner;
   channel.is_sealed = 0;
   channel.cumulative = log_.SetOwner(key, owner, base);
-  channel.newest_timestamp.reset();
+  channel.has_timestamp = 0;
   if (ActiveChannel* active = channel.active) {
     DiscardHeld(key, active->window.AdvanceBase(UINT64_MAX));
     active->window.Restart(channel.cumulative);
@@ -222,17 +224,19 @@ Egress::ActiveChannel& Egress::Activate(EgressChannelKey key) {
 // A stalled switch or a long queue says nothing about later copies, which avoid it. Short queues
 // come and go under any load.
 void Egress::MeasureLag(ActiveChannel& active, const DataHeader& header) {
-  std::optional<ChannelTimestamp>& newest_timestamp = active.channel->newest_timestamp;
-  if (!newest_timestamp || GetTimeBetween(header.timestamp, *newest_timestamp) > kMaxLag) {
-    newest_timestamp = header.timestamp;
+  Channel& channel = *active.channel;
+  if (!channel.has_timestamp ||
+      GetTimeBetween(header.timestamp, channel.newest_timestamp) > kMaxLag) {
+    channel.newest_timestamp = header.timestamp;
+    channel.has_timestamp = 1;
   }
-  if (newest_timestamp == header.timestamp || header.has_waited_in_stall ||
+  if (channel.newest_timestamp == header.timestamp || header.has_waited_in_stall ||
       header.queue_delay == UINT8_MAX) {
     return;
   }
   const SwitchLimits& limits = context_.limits;
   const Duration queue_delay = limits.queue_target * header.queue_delay / kDelayUnitsPerTarget;
-  const Duration lag = GetTimeBetween(header.timestamp, *newest_timestamp) -
+  const Duration lag = GetTimeBetween(header.timestamp, channel.newest_timestamp) -
                        std::max(queue_delay - limits.round_trip, Duration());
   active.max_lag = std::max(active.max_lag, lag);
 }

@@ -35,7 +35,7 @@ class Egress {
   void PrefetchChannel(EgressChannelKey key);
   void PrefetchWindow(EgressChannelKey key);
   // What most batches touch.
-  void LoadPorts() const;
+  void LoadBatchState() const;
   // Moves held packets whose predecessors have arrived to the host ports' queues.
   void ReleasePackets();
   // Sends the acknowledgments that are due, and returns when the next one is.
@@ -92,7 +92,7 @@ class Egress {
   struct ActiveChannel;
 
   // Never evicted: without its owner and `cumulative`, a delayed copy would be delivered again.
-  struct Channel {
+  struct alignas(kCacheLineSize / 2) Channel {
     [[nodiscard]] uint64_t GetCumulative() const {
       return active != nullptr ? active->window.cumulative() : cumulative;
     }
@@ -109,8 +109,9 @@ class Egress {
     // Its queued packets are in the queue of GetBacklogClass.
     uint32_t is_backlog : 1 = 0;
     uint32_t is_sealed : 1 = 0;
-    // Of the most recently sent record that has arrived.
-    std::optional<ChannelTimestamp> newest_timestamp;
+    // Of the most recently sent record that has arrived, if any has.
+    ChannelTimestamp newest_timestamp : 63 = 0;
+    ChannelTimestamp has_timestamp : 1 = 0;
   };
 
   // The state of a channel that has unresolved packets or owes an acknowledgment.

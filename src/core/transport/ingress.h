@@ -47,6 +47,11 @@ class Ingress {
   void DestroyIdleChannels();
   // Ends custody of the packets that HandleAck has found delivered. Poll also calls it.
   void CommitConfirmations() { ledger_.CommitConfirmations(); }
+  // What most batches touch.
+  void LoadBatchState() const {
+    ledger_.LoadPorts();
+    destinations_.LoadChunkPointers();
+  }
   // The stages before HandleAck. The host of `key` must exist.
   void PrefetchDestination(ChannelKey key) { PrefetchLine(&GetDestination(key)); }
   void PrefetchChannel(ChannelKey key);
