@@ -524,8 +524,9 @@ TimePoint HostPort::Transmit() {
 
 // Returns the number of frame bytes that were written.
 size_t HostPort::WriteStagedFrames(size_t max_frame_count) {
-  std::array<iovec, WriteProgress::kMaxFrameCount> frames;
-  std::array<FrameEntry, WriteProgress::kMaxFrameCount> entries;
+  // On the stack, they would move all deeper calls to other pages.
+  thread_local std::vector<iovec> frames(WriteProgress::kMaxFrameCount);
+  thread_local std::vector<FrameEntry> entries(WriteProgress::kMaxFrameCount);
   size_t frame_count = 0;
   for (Packet* packet = staged_.front();
        packet != nullptr && frame_count < std::min(frames.size(), max_frame_count) &&
