@@ -30,7 +30,6 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
   [[nodiscard]] PortStatus GetPortStatus(PortIndex port) const override;
   [[nodiscard]] Duration GetBatchingWait(PortIndex port, Duration round_trip,
                                          bool is_probe_due) override;
-  [[nodiscard]] Duration GetUplinkWait() const override { return scheduler_.GetUplinkWait(); }
   [[nodiscard]] bool IsLinkClosed(PortIndex port) override {
     const WireControl& control = state_.GetWireControl(port);
     return control.is_outgoing_cut.Get() || control.is_incoming_cut.Get() ||

@@ -78,9 +78,9 @@ Duration SwitchScheduler::GetSendWait(PortIndex port, Duration underlay_round_tr
   return batches_.GetSendWait(phase_indexes_[port], pacer.GetNextSendTime());
 }
 
-Duration SwitchScheduler::GetPhaseWait(size_t first_index) const {
+Duration SwitchScheduler::GetDeliveryWait() const {
   Duration wait = Duration::max();
-  for (size_t index = first_index; index < short_cycle_.phases.size(); index += 2)
+  for (size_t index = 1; index < short_cycle_.phases.size(); index += 2)
     wait = std::min(wait, batches_.GetSendWait(index, {}));
   return wait;
 }

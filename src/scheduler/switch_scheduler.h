@@ -26,10 +26,9 @@ class SwitchScheduler {
   // `underlay_round_trip` is as for DatagramPacer::RecordRoundTrip.
   [[nodiscard]] Duration GetSendWait(PortIndex port, Duration underlay_round_trip,
                                      bool is_probe_due);
-  // For a ToR. Each returns zero if this batch is within the budget, or at a phase that sends on an
-  // uplink or delivers to the hosts, and otherwise the time until the next such phase.
-  [[nodiscard]] Duration GetUplinkWait() const { return GetPhaseWait(0); }
-  [[nodiscard]] Duration GetDeliveryWait() const { return GetPhaseWait(1); }
+  // For a ToR. Returns zero if this batch is within the budget or at a phase that delivers to the
+  // hosts, and otherwise the time until the next such phase.
+  [[nodiscard]] Duration GetDeliveryWait() const;
   // The time between the sends of `port` under load, if that exceeds the batch interval.
   [[nodiscard]] Duration GetSendSpacing(PortIndex port) const;
   [[nodiscard]] StaggeredWaits GetStaggeredWaits(PortIndex port) const {
@@ -44,9 +43,6 @@ class SwitchScheduler {
   }
 
  private:
-  // The minimum over the phase with `first_index` and its counterparts in the other send groups.
-  [[nodiscard]] Duration GetPhaseWait(size_t first_index) const;
-
   BatchScheduler batches_;
   PortSet remote_ports_;
   // By port.

@@ -31,8 +31,6 @@ class LinkPorts {
                                                  bool /*is_probe_due*/) {
     return {};
   }
-  // For a ToR: a lower bound of GetBatchingWait for all its links.
-  [[nodiscard]] virtual Duration GetUplinkWait() const { return {}; }
   // Whether the link is known to have no far end: it is cut, or the neighbor's process is gone. A
   // slow neighbor or underlay never gives true. It may take system calls, and decides no route.
   [[nodiscard]] virtual bool IsLinkClosed(PortIndex /*port*/) { return false; }

@@ -153,7 +153,7 @@ TimePoint Edge::DeliverFrames() {
   return deadline;
 }
 
-TimePoint Edge::Poll(Duration uplink_wait) {
+TimePoint Edge::Poll() {
   echo_.SendRequests();
   const uint32_t change_count = forwarder_.routes().change_count();
   if (std::exchange(route_change_count_, change_count) != change_count) {
@@ -167,7 +167,7 @@ TimePoint Edge::Poll(Duration uplink_wait) {
   }
   TimePoint deadline = DeliverFrames();
   const size_t ready_count = ingress_.ready_count();
-  deadline = std::min(deadline, egress_.SendAcks(uplink_wait));
+  deadline = std::min(deadline, egress_.SendAcks());
   ingress_.CommitConfirmations();
   // An acknowledgment within the rack has opened a window.
   if (ingress_.ready_count() > ready_count || ingress_.has_sibling_work()) return context_.now;

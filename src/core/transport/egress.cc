@@ -511,11 +511,9 @@ void Egress::ScheduleAck(ActiveChannel& active, TimePoint time) {
   ack_deadlines_.SetDeadline(active_.GetIndex(&active), time);
 }
 
-TimePoint Egress::SendAcks(Duration uplink_wait) {
+TimePoint Egress::SendAcks() {
   const auto serve_channel = [&](size_t index) {
     ActiveChannel& active = active_.GetObject(index);
-    if (active.key.source_rack != context_.config.id)
-      active.ack_time = std::max(active.ack_time, context_.now + uplink_wait);
     if (active.ack_time <= context_.now) SendReport(active);
     if (active.ack_time != kNever) return ack_deadlines_.SetDeadline(index, active.ack_time);
     if (!active.window.empty() || active.is_listed) return;

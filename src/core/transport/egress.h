@@ -38,9 +38,8 @@ class Egress {
   void LoadBatchState() const;
   // Moves held packets whose predecessors have arrived to the host ports' queues.
   void ReleasePackets();
-  // Sends the acknowledgments that are due, and returns when the next one is. One for another rack
-  // would only wait in a link queue for `uplink_wait`, so it is built then, with what has changed.
-  TimePoint SendAcks(Duration uplink_wait = {});
+  // Sends the acknowledgments that are due, and returns when the next one is.
+  TimePoint SendAcks();
   [[nodiscard]] bool owes_acks() const { return ack_deadline_ != kNever; }
   // Discards the held copies of channels whose ingress ToR has fallen silent.
   void EndPeriod();
