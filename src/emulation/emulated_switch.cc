@@ -76,7 +76,7 @@ void EmulatedSwitch::BeginBatch(TimePoint now, std::optional<Duration> wake_dela
   parts.scheduler.BeginBatch(now, limits.batch_interval, wake_delay,
                              parts.core.GetLongCycleRequests());
   const LongCycleControl& long_cycle = parts.scheduler.long_cycle_control();
-  parts.core.RequestLongCycle(long_cycle.has_request());
+  parts.core.SetLongCycle(long_cycle.is_long(), long_cycle.has_request());
   parts.wires.timing().SetLongCycle(long_cycle.is_long());
   parts.wires.BeginBatch(now, elapsed, limits);
   parts.heartbeat_account.Update(parts.state, parts.wires.timing());

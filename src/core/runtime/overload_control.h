@@ -28,6 +28,9 @@ class OverloadControl {
     overflow_batch_count_ = std::max(overflow_batch_count_ - 1, 0);
   }
 
+  // See LongCycleControl.
+  void SetLongCycle(bool is_long) { is_cycle_long_ = is_long; }
+
   // A neighbor reports that its socket has dropped datagrams of this switch.
   void RecordSocketOverflow() { overflow_batch_count_ = kHoldDownBatchCount; }
 
@@ -45,6 +48,11 @@ class OverloadControl {
   [[nodiscard]] bool is_overloaded() const { return mean_lateness_periods_ > kToleratedPeriods; }
   // Whether this ToR, or a large part of its traffic's paths, have recently been short of CPU time.
   [[nodiscard]] bool is_fabric_overloaded() const { return remaining_batch_count_ > 0; }
+  // Whether they still are.
+  [[nodiscard]] bool is_fabric_late() const {
+    return remaining_batch_count_ == kHoldDownBatchCount;
+  }
+  [[nodiscard]] bool is_cycle_long() const { return is_cycle_long_; }
   // Whether that shortage has recently lost copies, and not only delayed them.
   [[nodiscard]] bool is_losing_copies() const {
     return is_fabric_overloaded() && overflow_batch_count_ > 0;
@@ -73,6 +81,7 @@ class OverloadControl {
   double marked_fraction_ = 0;
   int remaining_batch_count_ = 0;
   int overflow_batch_count_ = 0;
+  bool is_cycle_long_ = false;
 };
 
 }  // namespace suvi

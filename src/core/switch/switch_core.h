@@ -36,9 +36,12 @@ class SwitchCore : private LinkListener, private QueryLinks {
   void HandleNeighborExit(PortIndex port) { links_[port].HandleNeighborExit(); }
   // While set, the operator wants no traffic through this switch.
   void SetTransitDrained(bool is_drained) { is_transit_drained_ = is_drained; }
-  // The probes carry these requests for LongCycleControl. The result has the ports whose link is
-  // up, and whose neighbor's newest probe had one.
-  void RequestLongCycle(bool has_request) { requests_long_cycle_ = has_request; }
+  // Both are as in LongCycleControl. The probes carry the request.
+  void SetLongCycle(bool is_long, bool has_request) {
+    context_.overload.SetLongCycle(is_long);
+    requests_long_cycle_ = has_request;
+  }
+  // The ports whose link is up, and whose neighbor's newest probe had a request.
   [[nodiscard]] PortSet GetLongCycleRequests() const { return long_cycle_ports_; }
   // Applies to the packets that the switch accepts from now on. Each flow stays in order.
   void SetClassPlan(ClassPlan plan) { context_.classes = std::move(plan); }

@@ -21,7 +21,9 @@ namespace suvi {
 //
 // While the fabric is short of CPU time, a port that can be paused takes only as many packets as
 // it has recently delivered, or as the ToR's ports have on average: a slow port must be able to
-// catch up. More would be a standing queue, whose RAM and cache misses cost CPU time.
+// catch up. More would be a standing queue, whose RAM and cache misses cost CPU time. In the
+// long cycle, batches are as efficient as they get, and any more lateness only adds heartbeats and
+// suspicions. The limit then counts a much shorter time; see journal/overload-feedback.md.
 //
 // Release never adds to the ingress buffer: a backlog leaves the hold buffer by throttling its host
 // slightly, and never by pausing it. The accounts refer to no packet, and can be rebuilt by
@@ -153,7 +155,10 @@ class AdmissionLedger {
       if (!MayBePaused(index))
         ports_[index].deliveries.AdvanceReadTime(std::min(interval, limits_.dead_interval));
     }
-    const Duration horizon = kServiceRoundTrips * (limits_.max_round_trip + limits_.dead_interval);
+    const Duration horizon =
+        context_.overload.is_cycle_long()
+            ? limits_.max_round_trip
+            : kServiceRoundTrips * (limits_.max_round_trip + limits_.dead_interval);
     const double factor = ToSeconds(horizon) / ToSeconds(horizon + interval);
     for (TrafficClass traffic_class = 0; traffic_class < kTrafficClassCount; ++traffic_class) {
       double total_count = 0;
@@ -291,6 +296,8 @@ class AdmissionLedger {
   static constexpr size_t kCongestedDecayDivisor = 4;
   // In units of RackWindow's target. Packets spend one in the fabric, and the rest keeps it busy.
   static constexpr int kServiceRoundTrips = 2;
+  // Packets spend about twice max_round_trip in custody in a punctual long cycle.
+  static constexpr int kPunctualServiceFactor = 3;
   // A port may have this many packets more than it has delivered, so ports converge to equal rates.
   static constexpr size_t kExtraPacketCount = 24;
   // Of the ingress buffer, for switches that are late whatever they are sent.
@@ -390,8 +397,10 @@ class AdmissionLedger {
   // overload.
   [[nodiscard]] bool ExceedsService(const Port& port, const Buffer& buffer, double fraction) const {
     if (!context_.overload.is_fabric_overloaded() || !port.is_pausable) return false;
-    const double service_count =
+    double service_count =
         std::max(buffer.service_count, mean_service_counts_[&buffer - port.buffers.data()]);
+    if (context_.overload.is_cycle_long() && !context_.overload.is_fabric_late())
+      service_count *= kPunctualServiceFactor;
     const double max_count =
         std::max(service_count + kExtraPacketCount, static_cast<double>(min_packet_count_));
     return static_cast<double>(buffer.packet_count * buffer.ingress_size()) >

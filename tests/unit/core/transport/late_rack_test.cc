@@ -150,6 +150,17 @@ TEST(LateRackTest, PortThatCanBePausedHoldsWhatItDeliversInTwoRoundTrips) {
   EXPECT_FALSE(tors.fifo.empty());
 }
 
+TEST(LateRackTest, PortInTheLongCycleHoldsWhatItDeliversInOneUnloadedRoundTrip) {
+  TorPair tors(kMaxHostsPerRack);
+  tors.ingress.ingress.SetPausable(0, true);
+  tors.ingress.context.overload.SetLongCycle(true);
+  tors.RunPeriods(200, 4 * kServiceRate, kServiceRate);
+  const uint64_t old_count = tors.GetConfirmedCount();
+  tors.RunPeriods(100, 4 * kServiceRate, kServiceRate);
+  EXPECT_LT(tors.ingress.counters->GetInCustody(), tors.GetTargetFlight());
+  EXPECT_EQ(tors.GetConfirmedCount() - old_count, 100 * kStepsPerPeriod * kServiceRate);
+}
+
 TEST(LateRackTest, LimitsEndWithTheMarks) {
   TorPair tors(8);
   tors.ingress.ingress.SetPausable(0, true);
