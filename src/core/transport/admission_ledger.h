@@ -160,13 +160,19 @@ class AdmissionLedger {
             ? limits_.max_round_trip
             : kServiceRoundTrips * (limits_.max_round_trip + limits_.dead_interval);
     const double factor = ToSeconds(horizon) / ToSeconds(horizon + interval);
+    const double initial_service_count = limits_.host_rate.GetBytesIn(limits_.max_round_trip) /
+                                         static_cast<double>(limits_.host_mtu);
     for (TrafficClass traffic_class = 0; traffic_class < kTrafficClassCount; ++traffic_class) {
       double total_count = 0;
       int busy_port_count = 0;
       for (Port& port : ports_) {
         Buffer& buffer = port.buffers[traffic_class];
         buffer.service_count *= factor;
-        if (buffer.size == 0) continue;
+        if (buffer.size == 0) {
+          // An idle port has shown nothing about the service, so its next flow starts at full rate.
+          buffer.service_count = std::max(buffer.service_count, initial_service_count);
+          continue;
+        }
         total_count += buffer.service_count;
         ++busy_port_count;
       }

@@ -161,6 +161,20 @@ TEST(LateRackTest, PortInTheLongCycleHoldsWhatItDeliversInOneUnloadedRoundTrip) 
   EXPECT_EQ(tors.GetConfirmedCount() - old_count, 100 * kStepsPerPeriod * kServiceRate);
 }
 
+TEST(LateRackTest, IdlePortOfALateTorTakesARoundTripOfPackets) {
+  TorPair tors(8);
+  tors.ingress.ingress.SetPausable(0, true);
+  tors.RunPeriods(100, 0, 0);
+  const SwitchLimits& limits = tors.ingress.limits;
+  for (int batch = 0; batch < 4; ++batch)
+    tors.ingress.context.overload.BeginBatch(2 * limits.probe_period);
+  ASSERT_TRUE(tors.ingress.context.overload.is_fabric_overloaded());
+  tors.OfferPackets(10'000);
+  const double round_trip_count = limits.host_rate.GetBytesIn(limits.max_round_trip) / 1500;
+  EXPECT_GT(tors.ingress.counters->GetInCustody(),
+            tors.ingress.ingress.ledger().min_packet_count() + round_trip_count / 2);
+}
+
 TEST(LateRackTest, LimitsEndWithTheMarks) {
   TorPair tors(8);
   tors.ingress.ingress.SetPausable(0, true);
