@@ -36,6 +36,8 @@ constexpr size_t kReadSize = 44 << 10;
 constexpr size_t kMaxPrefetchedFrameCount = 20;
 // The counter `unread` can include what a client has read for this long before it closed.
 constexpr Duration kUnreadCheckInterval = std::chrono::milliseconds(10);
+// In progress intervals. It is at most a quarter of hold_timeout.
+constexpr int kMaxFirstQueryIntervals = 4;
 constexpr Duration kFileRetryInterval = std::chrono::milliseconds(100);
 // Linux charges a socket buffer less than this and twice its bytes: it rounds up the sum of the
 // bytes and struct skb_shared_info to a power of two, and adds struct sk_buff.
@@ -608,7 +610,9 @@ size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
   // Otherwise the first query of each connection would look like a read.
   if (is_output_blocked_ && is_connected_ && !unread_size_) unread_size_ = QueryUnreadSize();
   // A written frame shows progress without a query, for which the kernel walks all Unix sockets.
-  if (frame_count > 0) next_progress_time_ = poll_time_ + progress_interval_;
+  // This batch may have waited for a core since poll_time_, so the next one starts the interval.
+  if (frame_count > 0)
+    next_progress_time_ = poll_time_ + kMaxFirstQueryIntervals * progress_interval_;
   return frame_count;
 }
 
@@ -624,6 +628,7 @@ bool StreamHostPort::HasUnreadFrames() const {
 
 bool StreamHostPort::PollReadProgress(TimePoint now) {
   poll_time_ = now;
+  next_progress_time_ = std::min(next_progress_time_, now + progress_interval_);
   if (std::exchange(has_read_, false)) return true;
   if (!is_connected_ || !is_output_blocked_ || now < next_progress_time_) return false;
   next_progress_time_ = now + progress_interval_;

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/random.h"
+#include "core/config/read_progress.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/socket_test_support.h"
 #include "offload_test_support.h"
@@ -425,6 +426,18 @@ TEST_F(StreamHostPortTest, FirstBlockedWriteNeedsNoQuery) {
   ASSERT_EQ(recv(client.get(), frames[0].data(), 1, 0), 1);
   EXPECT_TRUE(port.PollReadProgress(now += kHoldTimeout));
   EXPECT_FALSE(port.PollReadProgress(now += kHoldTimeout));
+}
+
+TEST_F(StreamHostPortTest, BatchThatFollowsALongOneGivesTheClientTimeToRead) {
+  const FileDescriptor client = ConnectClient(path);
+  BeginBatch(false);
+  std::vector<std::string> frames = MakeEncodedFrames();
+  ASSERT_LT(WriteFrames(frames), frames.size());
+  ASSERT_EQ(recv(client.get(), frames[0].data(), 1, 0), 1);
+  // Only a query shows a read of one byte.
+  const Duration interval = GetReadProgressInterval(kHoldTimeout);
+  EXPECT_FALSE(port.PollReadProgress(TimePoint(2 * interval)));
+  EXPECT_TRUE(port.PollReadProgress(TimePoint(3 * interval)));
 }
 
 TEST_F(StreamHostPortTest, KeepsOrderAcrossMoreReconnectionsThanItAcceptsAtOnce) {
