@@ -68,3 +68,25 @@ Paged buffers, by a `UDP_SEGMENT` message on each datagram above 4 KB, were trie
 
 The control listener and the neighbors' epoll instance joined the one descriptor of the host listeners. A switch whose links are all direct no longer polls the group's socket for records, which only strangers reach. An aggregation switch polls 3 descriptors instead of 5, and a ToR 11 instead of 14.
 That saves 1.3% with short probes, 1.7% on an idle fabric, and 0.9% on six switches with 1 ms probes in real time.
+
+## Misses that every wake-up has
+
+| CPU time | Probes | Main job | Storage |
+|---|---|---|---|
+| **The links' flooding state and vector blocks are fetched at the wake-up, and the vectors before new loads are advertised** | -2.1% | -1.2% | |
+| The vectors at the end of every period instead | -1.4%; +0.7% on an idle fabric | | |
+| **One load for each page outside the heap, before the clock is read** | -1.4% | -0.5% | -1.0% |
+| Only the vDSO's pages; with the vtables, the data and the stack; only the state file's | -0.2%; -1.3%; -0.8% | | |
+| A send queue of 32 KB instead of 64 | 0.0% | | |
+
+Neither runs if the batch interval is under 3 ms. With 1 ms probes and a core for nearly each switch, the second changed nothing.
+
+## The compiler
+
+| CPU time, with equal code addresses | Main job | Storage |
+|---|---|---|
+| `-march=x86-64-v2`, which mainly replaces calls for `popcount` | -0.6% | |
+| `-march=x86-64-v3`, against v2 | -0.3% | |
+| Profile-guided optimization, trained on the swing and on this storage run | -0.7% | -4.1% |
+
+None was adopted. The first two would exclude QEMU's default processor, and the third still needs a build that compiles twice and runs a fabric.

@@ -168,6 +168,22 @@ void SwitchDriver::Run() {
   }
 }
 
+void SwitchDriver::ListWorkingSet() {
+  // One line of each page outside the heap's huge ones, so that their page walks overlap. The first
+  // two are in the vDSO, and among the vtables.
+  const SwitchCounters& counters = state_.counters();
+  for (const void* address : std::to_array<const void*>(
+           {vdso_address_, &typeid(*this), &config_, &links_, &state_.is_drained(),
+            &state_.GetWireCounters(0), &state_.service(), &counters.lateness,
+            &counters.source_permits})) {
+    if (address != nullptr) working_set_.AddLine(address);
+  }
+  for (const HostAttachment& host : hosts_) {
+    working_set_.Add(host);
+    host.port->AddToWorkingSet(working_set_);
+  }
+}
+
 SwitchDriver::WakeUp SwitchDriver::WaitForBatch(TimePoint deadline) {
   poll_set_.Clear();
   links_.AddToPoll(poll_set_);
@@ -176,15 +192,14 @@ SwitchDriver::WakeUp SwitchDriver::WaitForBatch(TimePoint deadline) {
   holders_.AddToPoll(poll_set_);
   for (size_t port = 0; port < hosts_.size(); ++port) {
     hosts_[port].port->AddToPoll(poll_set_, core_.GetReadableClasses(port));
-    if (config_.batch_interval() <= kColdCacheGap) continue;
-    working_set_.Add(hosts_[port]);
-    hosts_[port].port->AddToWorkingSet(working_set_);
   }
+  if (config_.batch_interval() > kColdCacheGap) ListWorkingSet();
 
   WakeUp wake_up{GetMonotonicTime()};
   bool should_block = false;
   const auto wait_until = [&](TimePoint time, auto wait) {
     wait();
+    working_set_.Load();
     wake_up = {GetMonotonicTime()};
     if (wake_up.time >= time) wake_up.delay = wake_up.time - time;
   };

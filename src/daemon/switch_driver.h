@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/auxv.h>
+
 #include <memory>
 #include <optional>
 #include <vector>
@@ -55,6 +57,7 @@ class SwitchDriver final : private SwitchOutput {
   std::vector<HostAttachment> OpenHostPorts(ProcessState& inherited_state);
   [[nodiscard]] std::bitset<kMaxHostsPerRack> ListKeptConnections() const;
 
+  void ListWorkingSet();
   // Returns at the start of the next batch, with the poll results for that time.
   WakeUp WaitForBatch(TimePoint deadline);
   // Returns the next deadline.
@@ -116,6 +119,8 @@ class SwitchDriver final : private SwitchOutput {
   QueryRelay& queries_ = core_.queries();
   PollSet poll_set_;
   WorkingSet working_set_;
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  const void* vdso_address_ = reinterpret_cast<const void*>(getauxval(AT_SYSINFO_EHDR));
   // The hosts that have a reload.
   size_t reload_count_ = 0;
   // The last SourcePermits::step_count for which each port has an input end.

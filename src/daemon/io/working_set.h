@@ -20,6 +20,8 @@ class WorkingSet {
     lines_.push_back(bytes + sizeof object - 1);
   }
 
+  void AddLine(const void* address) { lines_.push_back(static_cast<const uint8_t*>(address)); }
+
   // Also empties the set.
   void Load() {
     for (const uint8_t* line : lines_) LoadBytes(line, 1);
