@@ -37,4 +37,4 @@ The new tests also pass on Linux 6.1, under QEMU.
 ## Limits
 - One destination in 32 shares the slow one's lane, as do all classes for one destination and protocol.
 - Each time that a slow lane refills its backlog, the ring can stop for up to 100 ms. It stops for longer if five slow lanes fill the store at once, if a destination takes less than 32 KiB/s for minutes, or if the kernel lacks `sch_htb`.
-- An announcement now passes the frames in the lanes. A station that ignores ARP requests can thus get its former address back, as on a device that the fabric creates.
+- An announcement passes the frames in the lanes, which [first restored the former address](bugs/lanes-restore-former-address.md).

@@ -187,7 +187,9 @@ def test_broadcast_of_a_device_that_existed_before_waits_behind_no_backlog(make_
 
 
 @REQUIRES_TCX
-def test_backlog_of_a_device_that_existed_before_restores_no_former_address(make_fabric) -> None:
+@pytest.mark.parametrize("count", [6000, 12_000])
+def test_backlog_of_a_device_that_existed_before_restores_no_former_address(
+        make_fabric, count: int) -> None:
     fabric = make_fabric()
     with contextlib.ExitStack() as stack:
         namespace, _, slow_address = start_with_existing_device(stack, fabric)
@@ -200,9 +202,7 @@ def test_backlog_of_a_device_that_existed_before_restores_no_former_address(make
         station = stack.enter_context(open_socket(
             namespace, socket.SOCK_RAW, socket.htons(0x800), socket.AF_PACKET))
         station.bind(("br0", 0x800))
-        send_numbers(stack.enter_context(open_socket(namespace)), slow_address, range(6000))
-        # Frames that the announcement passes in the qdisc need its answers, as on any device.
-        wait_until(lambda: read_qdiscs(namespace, "tap0")["root"]["qlen"] == 0)
+        send_numbers(stack.enter_context(open_socket(namespace)), slow_address, range(count))
         mac, address = bytes.fromhex("020000000107"), socket.inet_aton(host["ip"])
         station.sendto(b"\xff" * 6 + mac + bytes.fromhex("0806 0001 0800 0604 0001")
                        + mac + address + bytes(6) + address, ("tap0", 0x806))
@@ -217,6 +217,11 @@ def test_backlog_of_a_device_that_existed_before_restores_no_former_address(make
         delivered_count = fabric.get_totals()["delivered"]
         while fabric.get_totals()["delivered"] < delivered_count + 300:
             assert read_destination() == mac
+        # The announcement has passed the frames in the qdisc, which only now reach the switch.
+        fabric.run("fault", "set-rate", "tor-2:agg-0", "20Mbit")
+        while fabric.get_totals()["in_custody"] > 100:
+            assert read_destination() == mac
+        assert read_destination() == mac
 
 
 @pytest.mark.parametrize("fault", [None, "restart"])

@@ -129,6 +129,8 @@ bool TakenFrameLog::Settle(const SentFrameCounts& counts, bool is_synchronized) 
     const uint64_t passed_count = LoadCount(value_->passed_packet_count);
     if (CountPendingFrames(0) == 0) value_->read_packet_count = passed_count;
     value_->read_announcement_count = LoadCount(value_->offered_announcement_count);
+    value_->unentered_count = counts.offered_count - std::min(counts.offered_count, entered_count);
+    value_->passed_frame_count = 0;
     return true;
   }
   if (entered_count == settled_count_) return true;
@@ -159,6 +161,26 @@ bool TakenFrameLog::IsPausable(Bytes frame) const {
 bool TakenFrameLog::HasUnreadAnnouncement() const {
   return is_adopted() &&
          LoadCount(value_->offered_announcement_count) > value_->read_announcement_count;
+}
+
+bool TakenFrameLog::CheckPassedFrame(Bytes frame, size_t frame_count) {
+  if (!is_adopted() || frame.size() < kEthernetHeaderSize) return false;
+  const uint64_t source = LoadInteger<uint32_t>(&frame[kSourceSuffixOffset]);
+  if (source == value_->announced_source) return false;
+  if (PacketFields::Read(frame)) {
+    const uint64_t count = value_->passed_frame_count;
+    value_->passed_frame_count -= std::min<uint64_t>(count, frame_count);
+    return count > 0;
+  }
+  const auto ether_type = LoadInteger<uint16_t>(&frame[kEthernetHeaderSize - 2]);
+  if (ether_type != kArpEtherType && ether_type != kIpv6EtherType) return false;
+  // In this order, a frame that enters the ring meanwhile still counts.
+  const uint64_t left_count = LoadCount(value_->sent.entered_counts[0]) + value_->unentered_count;
+  const uint64_t offered_count = LoadCount(value_->sent.offered_count);
+  value_->passed_frame_count =
+      offered_count - std::min(offered_count, left_count) + CountPendingFrames(0);
+  value_->announced_source = source;
+  return false;
 }
 
 uint64_t TakenFrameLog::CountPendingFrames(size_t queue_index) const {

@@ -36,6 +36,9 @@ class TakenFrameLog {
   // is TCP or has a socket. So a flood in that slot cannot get a socket's frames dropped.
   [[nodiscard]] bool IsPausable(Bytes frame) const;
   [[nodiscard]] bool HasUnreadAnnouncement() const;
+  // For each read. Returns whether a frame of ARP or neighbor discovery with another source may
+  // have passed this one in the qdisc of such a device; see tap_lanes.h.
+  bool CheckPassedFrame(Bytes frame, size_t frame_count);
 
   // See FrameCounterValue. Both are null without a counter.
   [[nodiscard]] uint64_t* steering_hash() const {

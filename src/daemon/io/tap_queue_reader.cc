@@ -145,6 +145,7 @@ bool TapQueueReader::ReadQueue(size_t index, bool has_paused_queue) {
     const size_t frame_count = input_.Push(ParseHeader(header), *frame, now,
                                            has_no_socket ? kUnpausedQueue : layout_index);
     if (log_.HasUnreadAnnouncement()) announcement_time_ = now;
+    if (log_.CheckPassedFrame(*frame, frame_count)) announcement_time_ = now + Duration(1);
     log_.AddRead(index, *frame, frame_count);
     Totals& totals = totals_[index];
     ++totals.read_count;
