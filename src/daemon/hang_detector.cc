@@ -43,10 +43,12 @@ HangDetector::HangDetector()
 
 Duration HangDetector::GetCpuTime() const { return ReadClock(cpu_clock_); }
 
-void HangDetector::SampleCpuTime() {
+Duration HangDetector::SampleCpuTime() {
   // In this order, a preemption between the readings makes the result smaller, which is safe.
   const TimePoint now = GetMonotonicTime();
-  idle_time_.Set(now - GetCpuTime());
+  const Duration cpu_time = ReadClock(CLOCK_THREAD_CPUTIME_ID);
+  idle_time_.Set(now - cpu_time);
+  return cpu_time;
 }
 
 std::optional<uint64_t> HangDetector::ReadSleepCount() const {

@@ -29,8 +29,9 @@ class HangDetector {
 
   // For the watched thread. `time` is the present, or the end of a sleep that it begins.
   void RecordProgress(TimePoint time) { progress_time_.Set(time); }
-  // Makes the first IsHung call after a hang exact, unless the thread has waited meanwhile.
-  void SampleCpuTime();
+  // Makes the first IsHung call after a hang exact, unless the thread has waited meanwhile. Returns
+  // the thread's CPU time.
+  Duration SampleCpuTime();
   [[nodiscard]] Duration GetCpuTime() const;
 
   // For the other thread. A hang takes over `timeout`. A busy one also takes `max_cpu_time`.

@@ -12,11 +12,16 @@ namespace {
 // more than all of it where the probes alone exceed that capacity.
 constexpr double kMaxCpuTimeRatio = 0.5;
 // The part of it for the streams of a switch whose heartbeats are suspended.
-constexpr int kSuspendedCpuTimeDivisor = 8;
+constexpr int kSuspendedCpuTimeDivisor = 32;
 // Of the elapsed time. 100 real-time threads on a core can take a quarter of it.
 constexpr double kRealTimeFraction = 1.0 / 400;
 // A timely period pays for itself and for one late period.
 constexpr double kCreditPerTimelyPeriod = 2;
+// A run that waits for longer than the first, in periods, costs up to the second. So two such
+// runs exhaust the credit, and one pause of the process does not.
+constexpr double kFreeWakeDelayPeriods = 1.0 / 8;
+constexpr double kMaxWakeDelayCost = 20;
+constexpr double kCostPerWakeDelayPeriod = 32;
 constexpr double kCostDecay = 7.0 / 8;
 
 }  // namespace
@@ -26,10 +31,8 @@ void HeartbeatBudget::RecordRun(const Usage& usage, Duration probe_period, Condi
   double period_count = ToSeconds(usage.time - previous.time) / ToSeconds(probe_period);
   const Duration cpu_time = usage.heartbeat_cpu_time - previous.heartbeat_cpu_time;
   const Duration batch_cpu_time = usage.batch_cpu_time - previous.batch_cpu_time;
-  if (is_suspended_) {
-    debt_ = std::max(debt_ + cpu_time - batch_cpu_time / kSuspendedCpuTimeDivisor, Duration());
-  } else {
-    debt_ = {};
+  paid_cpu_time_ = usage.batch_cpu_time + kSuspendedCpuTimeDivisor * cpu_time;
+  if (!is_suspended_) {
     // In a longer gap, the heartbeats were not needed or the process was paused.
     period_count = std::min<double>(period_count, kDeadIntervalPeriods);
     // Runs that are late save CPU time, but keep no link up.
@@ -45,10 +48,16 @@ void HeartbeatBudget::RecordRun(const Usage& usage, Duration probe_period, Condi
       static_cast<double>(usage.timely_period_count - previous.timely_period_count);
   credit_ += earned_s / recent_cpu_time_s_ * recent_period_count_ +
              kCreditPerTimelyPeriod * timely_count - period_count;
-  credit_ = std::clamp(credit_, 0.0, kMaxCreditPeriods);
+  const double delay_periods = ToSeconds(conditions.wake_delay) / ToSeconds(probe_period);
+  credit_ = std::min(credit_, kMaxCreditPeriods);
+  if (!conditions.is_real_time && !is_exhausted_) {
+    credit_ -= std::clamp(kCostPerWakeDelayPeriod * (delay_periods - kFreeWakeDelayPeriods), 0.0,
+                          kMaxWakeDelayCost);
+  }
+  credit_ = std::max(credit_, 0.0);
   is_exhausted_ = is_exhausted_ ? credit_ < kMaxCreditPeriods : credit_ == 0;
   is_suspended_ =
-      is_exhausted_ && (is_suspended_ || (credit_ == 0 && !conditions.are_neighbors_timely));
+      is_exhausted_ && !conditions.are_neighbors_timely && (is_suspended_ || credit_ == 0);
 }
 
 }  // namespace suvi

@@ -10,7 +10,8 @@ namespace suvi {
 // Credit comes from the CPU time that the heartbeats are charged to. An ordinary thread shares the
 // batches' quota and scheduler group, so the batches earn it: by the CPU time that they get, and by
 // being on time, which shows that none is missing. A real-time thread is charged to neither, so it
-// also earns a part of the elapsed time.
+// also earns a part of the elapsed time. A thread that waits for a core itself shows that little is
+// left to share, so its wait costs credit too.
 //
 // The budget is *exhausted* once the credit is spent, and until it is full again. The thread then
 // preempts no batch. That suffices for a switch that alone is late. If its neighbors are late too,
@@ -34,6 +35,8 @@ class HeartbeatBudget {
     bool is_real_time = false;
     // See HeartbeatAgent::AreLocalNeighborsTimely.
     bool are_neighbors_timely = false;
+    // From the time for which the run was scheduled until it began.
+    Duration wake_delay{};
   };
 
   // The credit of a switch without any batch lasts this long. Its neighbors avoid it by then.
@@ -43,8 +46,9 @@ class HeartbeatBudget {
 
   [[nodiscard]] bool is_exhausted() const { return is_exhausted_; }
   [[nodiscard]] bool is_suspended() const { return is_suspended_; }
-  // While they are suspended: whether the batches have paid for all runs, which then send streams.
-  [[nodiscard]] bool CanAffordRun() const { return debt_ == Duration::zero(); }
+  // While they are suspended: the batches' CPU time that pays for the last run, and so permits the
+  // next one. Those send only streams.
+  [[nodiscard]] Duration paid_cpu_time() const { return paid_cpu_time_; }
   // Call it after each wake-up of the heartbeats' thread.
   void RecordRun(const Usage& usage, Duration probe_period, Conditions conditions);
 
@@ -55,8 +59,7 @@ class HeartbeatBudget {
   // Sums that decay with each run that was not suspended.
   double recent_cpu_time_s_ = 0;
   double recent_period_count_ = 0;
-  // The CPU time of the current suspension that the batches have yet to pay for.
-  Duration debt_{};
+  Duration paid_cpu_time_{};
   bool is_exhausted_ = false;
   bool is_suspended_ = false;
 };

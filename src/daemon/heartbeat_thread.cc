@@ -31,18 +31,19 @@ struct SchedulerAttributes {
   uint64_t period_ns = 0;
 };
 
-// Takes the first of these that is permitted, or only the last unless `preempts`: the lowest
-// real-time priority, the highest weight, or `base_nice`. With the last two, Linux 6.12 and later
-// run a thread with a short time slice first. Up to 6.5, a thread that has slept goes first anyway.
+// Takes the first of these that `budget` and the kernel permit: the lowest real-time priority, the
+// highest weight, or `base_nice`. With the last two, Linux 6.12 and later run a thread with a short
+// time slice first. Up to 6.5, a thread that has slept goes first anyway. While such a thread waits
+// it also shortens the others' slices, so a suspended one has the default.
 // Returns whether the thread has got the real-time priority.
-bool SetSchedulingPriority(bool preempts, int base_nice) {
-  constexpr uint64_t kMinSliceNs = 100'000;
+bool SetSchedulingPriority(const HeartbeatBudget& budget, int base_nice) {
+  const uint64_t slice_ns = budget.is_suspended() ? 0 : 100'000;
   const auto choices =
       std::to_array<SchedulerAttributes>({{.policy = SCHED_FIFO, .priority = 1},
-                                          {.nice = -20, .runtime_ns = kMinSliceNs},
-                                          {.nice = base_nice, .runtime_ns = kMinSliceNs}});
+                                          {.nice = -20, .runtime_ns = slice_ns},
+                                          {.nice = base_nice, .runtime_ns = slice_ns}});
   for (const SchedulerAttributes& attributes :
-       std::span(choices).last(preempts ? choices.size() : 1)) {
+       std::span(choices).last(budget.is_exhausted() ? 1 : choices.size())) {
     if (syscall(SYS_sched_setattr, 0, &attributes, 0) == 0) return attributes.policy == SCHED_FIFO;
   }
   return false;
@@ -68,10 +69,9 @@ HeartbeatThread::HeartbeatThread(const SwitchConfig& config, SharedState state,
       heartbeat_(config, state, *this, seed, GetMonotonicTime()),
       wake_timer_(CreateTimer()),
       deadline_timer_(CreateTimer()),
-      late_time_(heartbeat_.state().late_time.Get()),
-      wake_time_(heartbeat_.GetWakeTime()) {
+      late_time_(heartbeat_.state().late_time.Get()) {
   hang_detector_.RecordProgress(kNever);
-  SetTimer(wake_timer_, wake_time_);
+  SetTimer(wake_timer_, heartbeat_.GetWakeTime());
   if (state.counters().start_count.Get() == 0) {
     creation_time_ = GetMonotonicTime() + kFirstCreationDelay;
   } else {
@@ -121,57 +121,78 @@ void HeartbeatThread::FinishBatch(TimePoint deadline) {
   if (const TimePoint previous_time = std::exchange(late_time_, late_time);
       previous_time != late_time) {
     if (now < std::min(previous_time, late_time)) timely_period_count_.Add();
-    const TimePoint wake_time = heartbeat_.GetWakeTime();
-    if (std::exchange(wake_time_, wake_time) != wake_time) SetTimer(wake_timer_, wake_time);
-    hang_detector_.SampleCpuTime();
+    ScheduleThread(now);
   }
   hang_detector_.RecordProgress(std::max(deadline, now));
   if (creation_time_ != kNever && (now >= creation_time_ || HasCarriedData())) StartThread();
 }
 
+void HeartbeatThread::ScheduleThread(TimePoint now) {
+  const Duration cpu_time = hang_detector_.SampleCpuTime();
+  TimePoint time = std::max(heartbeat_.GetWakeTime(), now);
+  if (const Duration paid_cpu_time = paid_cpu_time_.Get(); paid_cpu_time != Duration::zero())
+    time = cpu_time >= paid_cpu_time || IsSessionExpiring() ? now : GetKeepaliveTime();
+  wake_time_.Set(time);
+  SetTimer(wake_timer_, time);
+}
+
 void HeartbeatThread::Run() {
   pthread_setname_np(pthread_self(), "heartbeat");
   const int base_nice = nice(0);
-  bool preempts = true;
-  const bool is_real_time = SetSchedulingPriority(preempts, base_nice);
   HeartbeatBudget budget(MeasureUsage());
+  const bool is_real_time = SetSchedulingPriority(budget, base_nice);
   TimePoint deadline = GetMonotonicTime();
   while (true) {
     const Duration period = state().probe_period.Get();
     // Input must not wait for a distant deadline.
     if (is_starting_) deadline = std::min(deadline, GetMonotonicTime() + period);
     if (budget.is_suspended()) {
-      SleepUntil(GetKeepaliveTime());
+      WaitWhileSuspended();
     } else {
       Wait(deadline);
     }
     if (is_stopping_) return;
     const TimePoint now = GetMonotonicTime();
-    if (!budget.is_suspended() || budget.CanAffordRun() || now >= GetKeepaliveTime())
-      deadline = RunAgent(now);
+    const TimePoint wake_time = wake_time_.Get();
+    const TimePoint due_time = std::min({deadline, wake_time > run_time_ ? wake_time : now, now});
+    const bool was_exhausted = budget.is_exhausted();
+    deadline = RunAgent(now);
     budget.RecordRun(MeasureUsage(), period,
                      {.is_real_time = is_real_time,
-                      .are_neighbors_timely = heartbeat_.AreLocalNeighborsTimely()});
-    if (preempts == budget.is_exhausted()) {
-      preempts = !preempts;
-      SetSchedulingPriority(preempts, base_nice);
+                      .are_neighbors_timely = heartbeat_.AreLocalNeighborsTimely(),
+                      .wake_delay = now - due_time});
+    paid_cpu_time_.Set(budget.is_suspended() ? budget.paid_cpu_time() : Duration::zero());
+    const bool was_suspended = std::exchange(state().is_suspended, budget.is_suspended());
+    if (was_exhausted != budget.is_exhausted() || was_suspended != budget.is_suspended()) {
+      SetSchedulingPriority(budget, base_nice);
+      deadline = GetMonotonicTime();
     }
-    if (std::exchange(state().is_suspended, budget.is_suspended()) != budget.is_suspended())
-      deadline = run_time_;
   }
 }
 
-TimePoint HeartbeatThread::GetKeepaliveTime() {
-  const Duration period = state().probe_period.Get();
-  const Duration interval = std::max(state().hold_timeout / 4, period);
-  return std::max(run_time_, state().probe_time.Get() + interval) + interval;
+Duration HeartbeatThread::GetKeepaliveInterval() {
+  return std::max(state().hold_timeout / 4, state().probe_period.Get());
 }
 
-void HeartbeatThread::SleepUntil(TimePoint deadline) {
-  SetTimer(deadline_timer_, deadline);
+TimePoint HeartbeatThread::GetKeepaliveTime() {
+  return state().probe_time.Get() + 2 * GetKeepaliveInterval();
+}
+
+bool HeartbeatThread::IsSessionExpiring() {
+  for (size_t port = 0; port < state().links.size(); ++port) {
+    if (state().links[port].session_tag.Get() != 0 &&
+        shared_state_.counters().links[port].silence.Get() >= state().hold_timeout * 3 / 4) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void HeartbeatThread::WaitWhileSuspended() {
+  SetTimer(wake_timer_, std::max(GetKeepaliveTime(), run_time_ + GetKeepaliveInterval()));
   // The destructor may have set the timer first.
   if (is_stopping_) return;
-  pollfd event{deadline_timer_.get(), POLLIN};
+  pollfd event{wake_timer_.get(), POLLIN};
   poll(&event, 1, /*timeout=*/-1);
 }
 
@@ -182,8 +203,8 @@ void HeartbeatThread::Wait(TimePoint deadline) {
   std::array<pollfd, 2> events{{{wake_timer_.get(), POLLIN}, {source.get(), POLLIN}}};
   poll(events.data(), events.size(), /*timeout=*/-1);
   uint64_t expiration_count = 0;
-  if (events[0].revents != 0)
-    std::ignore = read(wake_timer_.get(), &expiration_count, sizeof(expiration_count));
+  if (events[0].revents == 0) return;
+  std::ignore = read(wake_timer_.get(), &expiration_count, sizeof(expiration_count));
 }
 
 TimePoint HeartbeatThread::RunAgent(TimePoint now) {

@@ -41,14 +41,22 @@ class HeartbeatThread final : private HeartbeatOutput {
  private:
   [[nodiscard]] bool HasCarriedData() const;
   void StartThread();
+  // Call it after a period's probes.
+  void ScheduleThread(TimePoint now);
   void Run();
   // Returns the next deadline.
   TimePoint RunAgent(TimePoint now);
   // Returns at `deadline` or at the wake timer, and without a deadline also on input.
   void Wait(TimePoint deadline);
-  // When even suspended heartbeats must run, so that no neighbor removes its link.
+  // From that time without a probe, even a suspended thread runs at that interval, so that no
+  // neighbor removes its link.
   [[nodiscard]] TimePoint GetKeepaliveTime();
-  void SleepUntil(TimePoint deadline);
+  [[nodiscard]] Duration GetKeepaliveInterval();
+  // A neighbor's session will soon expire, unless the thread reads its keepalive.
+  [[nodiscard]] bool IsSessionExpiring();
+  // Under a CPU quota, even a thread that only waits for a core costs time. So it sleeps until the
+  // batches have paid for a run, or a keepalive is due.
+  void WaitWhileSuspended();
   [[nodiscard]] HeartbeatBudget::Usage MeasureUsage() const;
 
   [[nodiscard]] bool IsSwitchHung() override;
@@ -66,13 +74,16 @@ class HeartbeatThread final : private HeartbeatOutput {
   // The batches set the first, and the thread the second.
   FileDescriptor wake_timer_;
   FileDescriptor deadline_timer_;
-  // As the batches last found them.
+  // As the batches last found it.
   TimePoint late_time_;
-  TimePoint wake_time_;
+  // When the batches' setting of wake_timer_ expires.
+  SharedTime wake_time_;
   // Of the last RunAgent.
   TimePoint run_time_;
   // As in HeartbeatBudget::Usage. The batches write it.
   Counter timely_period_count_;
+  // As in HeartbeatBudget, and zero unless the heartbeats are suspended. The thread writes it.
+  SharedValue<Duration> paid_cpu_time_;
 
   std::atomic<bool> is_starting_ = true;
   std::atomic<bool> is_stopping_ = false;

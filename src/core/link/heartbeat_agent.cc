@@ -138,9 +138,7 @@ void HeartbeatAgent::RecordHeartbeat(PortIndex port, const Heartbeat& heartbeat,
 
   peer.session_tag = heartbeat.session_tag;
   peer.session_timestamp = heartbeat.timestamp;
-  // A suspended neighbor does not say that it is late, but it sends only streams.
-  peer.timely_arrival_time =
-      heartbeat.is_late || heartbeat.is_unanswered ? kDistantPast : arrival_time;
+  peer.timely_arrival_time = heartbeat.is_timely ? arrival_time : kDistantPast;
   link.session_arrival_time.Advance(arrival_time);
   if (state_.is_suspended || (!heartbeat.is_late && !IsLate())) return;
   link.late_arrival_time.Advance(arrival_time);
@@ -281,14 +279,16 @@ void HeartbeatAgent::SendHeartbeat(PortIndex port, size_t copy_count) {
   peer.send_time = now_;
   peer.has_request = false;
   const Duration delay = now_ - peer.receive_time;
-  HeartbeatBytes bytes = WriteHeartbeat(config_.ports[port].neighbor_port,
-                                        {.is_late = IsRequesting(port),
-                                         .is_unanswered = peer.next_stream_time != kNever,
-                                         .session_tag = link.session_tag.Get(),
-                                         .timestamp = origin_ + peer.sent_offset,
-                                         .echo = peer.received_timestamp,
-                                         .echo_delay = static_cast<uint32_t>(std::min<int64_t>(
-                                             delay / microseconds(1), kMaxHeartbeatEchoDelay))});
+  HeartbeatBytes bytes =
+      WriteHeartbeat(config_.ports[port].neighbor_port,
+                     {.is_late = IsRequesting(port),
+                      .is_unanswered = peer.next_stream_time != kNever,
+                      .session_tag = link.session_tag.Get(),
+                      .timestamp = origin_ + peer.sent_offset,
+                      .echo = peer.received_timestamp,
+                      .echo_delay = static_cast<uint32_t>(
+                          std::min<int64_t>(delay / microseconds(1), kMaxHeartbeatEchoDelay)),
+                      .is_timely = !state_.is_suspended && !IsLate() && now_ < late_time_});
   std::ranges::copy(ComputeMac(peer.outgoing_key, bytes), &bytes[kHeartbeatBodySize]);
   ports_.SendHeartbeat(port, bytes, copy_count);
   link.sent_count.Add(copy_count);

@@ -23,7 +23,7 @@ using HeartbeatBytes = std::array<uint8_t, kHeartbeatSize>;
 struct Heartbeat {
   bool operator==(const Heartbeat&) const = default;
 
-  // The sender's batches are late.
+  // The sender's batches are late, and it requests an answer.
   bool is_late = false;
   // The sender has long had no echo on this link.
   bool is_unanswered = false;
@@ -33,6 +33,8 @@ struct Heartbeat {
   // The last timestamp that the sender has received, and the time since then, which saturates.
   uint64_t echo = 0;
   uint32_t echo_delay = 0;
+  // The sender's batches have recently been on time.
+  bool is_timely = false;
 };
 
 inline bool IsHeartbeat(Bytes datagram) {
@@ -46,7 +48,8 @@ inline HeartbeatBytes WriteHeartbeat(PortIndex receiver_port, const Heartbeat& h
   writer.Write<uint8_t>(kWireVersion);
   writer.Write<uint8_t>(kHeartbeatKind);
   writer.Write<uint16_t>(receiver_port);
-  writer.Write<uint8_t>((heartbeat.is_late ? 1 : 0) | (heartbeat.is_unanswered ? 2 : 0));
+  writer.Write<uint8_t>((heartbeat.is_late ? 1 : 0) | (heartbeat.is_unanswered ? 2 : 0) |
+                        (heartbeat.is_timely ? 4 : 0));
   writer.Write<uint32_t>(heartbeat.session_tag);
   writer.Write<uint64_t>(heartbeat.timestamp);
   writer.Write<uint64_t>(heartbeat.echo);
@@ -64,6 +67,7 @@ inline std::variant<IgnoreReason, Heartbeat> ParseHeartbeat(Bytes datagram) {
                       reader.Read<uint64_t>(), reader.Read<uint64_t>()};
   heartbeat.echo_delay = uint32_t{reader.Read<uint8_t>()} << 16;
   heartbeat.echo_delay |= reader.Read<uint16_t>();
+  heartbeat.is_timely = (flags & 4) != 0;
   return heartbeat;
 }
 

@@ -58,6 +58,8 @@ TEST_F(HeartbeatBudgetTest, SwitchThatAloneIsLateIsNotSuspended) {
   EXPECT_TRUE(budget_.is_exhausted());
   conditions_.are_neighbors_timely = false;
   EXPECT_EQ(RunPeriods(10'000, 0us), 2);
+  conditions_.are_neighbors_timely = true;
+  EXPECT_GE(RunPeriods(10'000, 0us), 10'000 - 100);
 }
 
 TEST_F(HeartbeatBudgetTest, HeartbeatsThatTakeAQuarterOfTheBatchesCpuTimeContinue) {
@@ -94,15 +96,24 @@ TEST_F(HeartbeatBudgetTest, RunsThatAreLateMakeHeartbeatsLookNoCheaper) {
 TEST_F(HeartbeatBudgetTest, BatchesPayForTheRunsOfASuspension) {
   RunPeriods(HeartbeatBudget::kMaxCreditPeriods + 100, 0us);
   ASSERT_TRUE(budget_.is_suspended());
-  EXPECT_FALSE(budget_.CanAffordRun());
-  RunPeriods(100, kRunCpuTime / 4);
-  ASSERT_TRUE(budget_.is_suspended());
-  EXPECT_TRUE(budget_.CanAffordRun());
+  EXPECT_GE(budget_.paid_cpu_time(), usage_.batch_cpu_time + 8 * kRunCpuTime);
+  EXPECT_LE(budget_.paid_cpu_time(), usage_.batch_cpu_time + 100 * kRunCpuTime);
+}
+
+TEST_F(HeartbeatBudgetTest, OrdinaryThreadThatWaitsForACoreIsSuspendedAfterTwoRuns) {
+  conditions_.wake_delay = kPeriod;
+  EXPECT_EQ(RunPeriods(10'000, 0us), 2 * 2);
+}
+
+TEST_F(HeartbeatBudgetTest, ShortWaitsForACoreCostNoCredit) {
+  conditions_.wake_delay = kPeriod / 10;
+  EXPECT_EQ(RunPeriods(10'000, 2 * kRunCpuTime), 10'000);
 }
 
 TEST_F(HeartbeatBudgetTest, PauseOfTheProcessSuspendsNothing) {
   RunPeriods(10, 2 * kRunCpuTime);
   usage_.time += 1000 * kPeriod;
+  conditions_.wake_delay = 1000 * kPeriod;
   RecordRun();
   EXPECT_FALSE(budget_.is_suspended());
 }

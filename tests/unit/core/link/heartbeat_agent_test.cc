@@ -54,6 +54,13 @@ TEST_F(HeartbeatAgentTest, StreamOfASuspendedNeighborDoesNotMakeItTimely) {
             now - kDeadIntervalPeriods * neighbor.config.probe_period());
 }
 
+TEST_F(HeartbeatAgentTest, LateNeighborThatOnlyAnswersIsNotTimely) {
+  is_neighbor_late = true;
+  neighbor.state.links[0].demand_time.Set(kNever);
+  EXPECT_FALSE(RunPeriods(10));
+  EXPECT_GT(late_end.state.links[0].progress_time.Get(), now - 3 * neighbor.config.probe_period());
+}
+
 TEST(KnownIssueTest, SwitchWithSuspendedHeartbeatsKeepsItsLinksUp) {
   AgentPair pair;
   const auto measure_silence = [&] {
