@@ -27,6 +27,8 @@ class HangDetector {
  public:
   HangDetector();
 
+  [[nodiscard]] const FileDescriptor& status_file() const { return status_file_; }
+
   // For the watched thread. `time` is the present, or the end of a sleep that it begins.
   void RecordProgress(TimePoint time) { progress_time_.Set(time); }
   // Makes the first IsHung call after a hang exact, unless the thread has waited meanwhile. Returns

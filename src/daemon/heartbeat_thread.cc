@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "daemon/batch_priority.h"
+#include "daemon/io/descriptor_table.h"
 
 namespace suvi {
 namespace {
@@ -101,6 +102,8 @@ void HeartbeatThread::StartThread() {
   pthread_attr_setstacksize(&attributes, kStackSize);
   const auto run = [](void* self) -> void* {
     static_cast<HeartbeatThread*>(self)->Run();
+    // pthread_join can return before the kernel has closed them.
+    close_range(STDERR_FILENO + 1, ~0U, 0);
     return nullptr;
   };
   pthread_t thread = 0;
@@ -136,11 +139,21 @@ void HeartbeatThread::ScheduleThread(TimePoint now) {
   SetTimer(wake_timer_, time);
 }
 
+void HeartbeatThread::SeparateDescriptors() {
+  std::vector<int> descriptors = sockets_.ListHeartbeatDescriptors();
+  descriptors.insert(descriptors.end(), {wake_timer_.get(), deadline_timer_.get()});
+  if (hang_detector_.status_file().is_open())
+    descriptors.push_back(hang_detector_.status_file().get());
+  std::ranges::sort(descriptors);
+  CreateDescriptorTable(descriptors);
+}
+
 void HeartbeatThread::Run() {
   pthread_setname_np(pthread_self(), "heartbeat");
   const int base_nice = nice(0);
   HeartbeatBudget budget(MeasureUsage());
   const bool is_real_time = SetSchedulingPriority(budget, base_nice);
+  SeparateDescriptors();
   TimePoint deadline = GetMonotonicTime();
   while (true) {
     const Duration period = state().probe_period.Get();

@@ -43,6 +43,8 @@ class HeartbeatThread final : private HeartbeatOutput {
   void StartThread();
   // Call it after a period's probes.
   void ScheduleThread(TimePoint now);
+  // While threads share a table, each system call counts references to its descriptors.
+  void SeparateDescriptors();
   void Run();
   // Returns the next deadline.
   TimePoint RunAgent(TimePoint now);

@@ -26,6 +26,9 @@ class CarrierWatch {
   explicit CarrierWatch(const SwitchConfig& config);
 
   [[nodiscard]] bool CanSend(PortIndex port, TimePoint now);
+  [[nodiscard]] std::array<int, 2> GetDescriptors() const {
+    return {route_socket_.descriptor().get(), ioctl_socket_.get()};
+  }
 
  private:
   struct Path {

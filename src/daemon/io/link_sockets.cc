@@ -397,6 +397,14 @@ void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,
   }
 }
 
+std::vector<int> LinkSockets::ListHeartbeatDescriptors() const {
+  std::vector<int> descriptors = {heartbeat_socket_.get()};
+  for (const Socket& socket : sockets_) descriptors.push_back(socket.descriptor.get());
+  if (carrier_watch_)
+    std::ranges::copy(carrier_watch_->GetDescriptors(), std::back_inserter(descriptors));
+  return descriptors;
+}
+
 size_t LinkSockets::ReceiveHeartbeats(TimePoint deadline, const DatagramHandler& handler) {
   constexpr size_t kSlotCount = 8;
   // Each holds the most that GRO joins.

@@ -83,6 +83,8 @@ class LinkSockets {
   // Whether no process has the neighbor's socket. Always false if it belongs to another kernel.
   [[nodiscard]] bool IsNeighborGone(PortIndex port) const;
 
+  // Those that the calls below use.
+  [[nodiscard]] std::vector<int> ListHeartbeatDescriptors() const;
   // One other thread may use these three, and never waits for the calls above. They count nothing.
   [[nodiscard]] const FileDescriptor& heartbeat_socket() const { return heartbeat_socket_; }
   // Stops after the first system call that ends past `deadline`. Returns the number of datagrams
