@@ -131,18 +131,9 @@ void HeartbeatThread::FinishBatch(TimePoint deadline) {
 }
 
 void HeartbeatThread::ScheduleThread(TimePoint now) {
-  const Duration period = state().probe_period.Get();
-  const Duration paid_cpu_time = paid_cpu_time_.Get();
-  TimePoint time = std::max(heartbeat_.GetWakeTime(), now);
-  // If the next batch is as punctual as this one, it comes well before the timer.
-  const TimePoint timer_time = wake_time_.Get();
-  const bool is_punctual = late_time_ - now > 2 * period - period / 8;
-  if (is_punctual && paid_cpu_time == Duration::zero() && timer_time <= time &&
-      timer_time > now + period + period / 4) {
-    return;
-  }
   const Duration cpu_time = hang_detector_.SampleCpuTime();
-  if (paid_cpu_time != Duration::zero())
+  TimePoint time = std::max(heartbeat_.GetWakeTime(), now);
+  if (const Duration paid_cpu_time = paid_cpu_time_.Get(); paid_cpu_time != Duration::zero())
     time = cpu_time >= paid_cpu_time || IsSessionExpiring() ? now : GetKeepaliveTime();
   wake_time_.Set(time);
   SetTimer(wake_timer_, time);
@@ -224,19 +215,9 @@ void HeartbeatThread::Wait(TimePoint deadline) {
   const FileDescriptor& source = deadline != kNever ? deadline_timer_ : sockets_.heartbeat_socket();
   std::array<pollfd, 2> events{{{wake_timer_.get(), POLLIN}, {source.get(), POLLIN}}};
   poll(events.data(), events.size(), /*timeout=*/-1);
-  if (events[0].revents == 0) return;
   uint64_t expiration_count = 0;
+  if (events[0].revents == 0) return;
   std::ignore = read(wake_timer_.get(), &expiration_count, sizeof(expiration_count));
-  // The timer can be earlier than the agent's wake time. The batches may set both meanwhile.
-  const TimePoint now = GetMonotonicTime();
-  if (heartbeat_.GetWakeTime() <= now) return;
-  TimePoint time;
-  do {
-    time = heartbeat_.GetWakeTime();
-    SetTimer(wake_timer_, time);
-  } while (time != heartbeat_.GetWakeTime());
-  // The batches' last sample of their CPU time is then too old to show a busy loop.
-  std::ignore = IsSwitchHung();
 }
 
 TimePoint HeartbeatThread::RunAgent(TimePoint now) {

@@ -15,7 +15,7 @@ namespace suvi {
 // may ask for that and a HeartbeatBudget permits; see journal/heartbeat.md. The thread that runs
 // the batches constructs it, and makes all calls.
 //
-// The batches keep postponing a timer, so the thread of a healthy switch never wakes.
+// The batches postpone a timer in each probe period, so the thread of a healthy switch never wakes.
 class HeartbeatThread final : private HeartbeatOutput {
  public:
   // `config` and `sockets` must outlive the object. Until the thread exists, and if it cannot
@@ -73,7 +73,7 @@ class HeartbeatThread final : private HeartbeatOutput {
   LinkSockets& sockets_;
   EmulatedHeartbeat heartbeat_;
   HangDetector hang_detector_;
-  // Mostly the batches set the first, and only the thread sets the second.
+  // The batches set the first, and the thread the second.
   FileDescriptor wake_timer_;
   FileDescriptor deadline_timer_;
   // As the batches last found it.
