@@ -191,7 +191,10 @@ bool HeartbeatAgent::AreLocalNeighborsTimely() const {
   for (size_t port = 0; port < peers_.size(); ++port) {
     if (config_.IsRemote(port)) continue;
     ++local_count;
-    if (now_ - peers_[port].timely_arrival_time < GetDeadInterval()) ++timely_count;
+    // A link that its probes keep up has no request, and so no answer.
+    const bool has_probes =
+        !state_.is_suspended && now_ < state_.links[port].demand_time.Get() + period_;
+    if (has_probes || now_ - peers_[port].timely_arrival_time < GetDeadInterval()) ++timely_count;
   }
   return timely_count > 0 && 2 * timely_count >= local_count;
 }

@@ -49,7 +49,7 @@ class HeartbeatAgent {
   // there is no deadline, when a heartbeat arrives. A wake-up costs as much as several heartbeats.
   TimePoint FinishRun();
 
-  // Whether at least half of the neighbors on this machine answer, and are not late themselves.
+  // Whether at least half of the neighbors on this machine are not late themselves.
   [[nodiscard]] bool AreLocalNeighborsTimely() const;
 
  private:

@@ -56,9 +56,16 @@ TEST_F(HeartbeatAgentTest, StreamOfASuspendedNeighborDoesNotMakeItTimely) {
 
 TEST_F(HeartbeatAgentTest, LateNeighborThatOnlyAnswersIsNotTimely) {
   is_neighbor_late = true;
-  neighbor.state.links[0].demand_time.Set(kNever);
+  neighbor.state.links[0].demand_time.Set(now + std::chrono::seconds(1));
   EXPECT_FALSE(RunPeriods(10));
   EXPECT_GT(late_end.state.links[0].progress_time.Get(), now - 3 * neighbor.config.probe_period());
+}
+
+TEST_F(HeartbeatAgentTest, NeighborWhoseProbesMakeRequestsNeedlessIsTimely) {
+  late_end.state.links[0].demand_time.Set(now + 20 * late_end.config.probe_period());
+  is_neighbor_alive = false;
+  EXPECT_TRUE(RunPeriods(10));
+  EXPECT_TRUE(late_end.datagrams.empty());
 }
 
 TEST(KnownIssueTest, SwitchWithSuspendedHeartbeatsKeepsItsLinksUp) {
