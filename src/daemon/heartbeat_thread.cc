@@ -188,7 +188,7 @@ Duration HeartbeatThread::GetKeepaliveInterval() {
 }
 
 TimePoint HeartbeatThread::GetKeepaliveTime() {
-  return state().probe_time.Get() + 2 * GetKeepaliveInterval();
+  return state().probe_time.Get() + GetKeepaliveInterval() * 8 / 3;
 }
 
 bool HeartbeatThread::IsSessionExpiring() {
@@ -218,6 +218,14 @@ void HeartbeatThread::Wait(TimePoint deadline) {
   uint64_t expiration_count = 0;
   if (events[0].revents == 0) return;
   std::ignore = read(wake_timer_.get(), &expiration_count, sizeof(expiration_count));
+  // A batch can lose its core after it has published a later time, and before it sets the timer.
+  const TimePoint now = GetMonotonicTime();
+  if (heartbeat_.GetWakeTime() <= now) return;
+  TimePoint time;
+  do {
+    time = heartbeat_.GetWakeTime();
+    SetTimer(wake_timer_, time);
+  } while (time != heartbeat_.GetWakeTime());
 }
 
 TimePoint HeartbeatThread::RunAgent(TimePoint now) {
