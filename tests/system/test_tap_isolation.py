@@ -148,15 +148,17 @@ def test_tcp_backlog_for_a_slow_destination_stops_no_other_tcp(make_fabric) -> N
     assert_no_loss_is_counted(fabric)
 
 
-def start_with_existing_device(stack: contextlib.ExitStack,
-                               fabric: Fabric) -> tuple[str, str, str]:
+def start_with_existing_device(stack: contextlib.ExitStack, fabric: Fabric,
+                               does_exist: bool = True) -> tuple[str, str, str]:
     """Returns the namespace of host 0's tap0, host 1's address, and that of the slow host 2."""
     write_graph(fabric, taps=[{"host": 0, "device": "tap0"}], defaults={"link_rate": "200Mbit"},
                 hosts=[{"host": 0, "prefixes": ["10.0.0.0/24"]}], switches=THREE_RACKS["switches"],
                 links=[*LINKS, {"link": "tor-2:agg-0", "rate": "1Mbit"}])
     namespace = stack.enter_context(create_namespace())
-    run_ip(namespace, "link set dev lo up", "tuntap add tap0 mode tap",
-           "link set dev tap0 addrgenmode none", "link set dev tap0 up")
+    run_ip(namespace, "link set dev lo up")
+    if does_exist:
+        run_ip(namespace, "tuntap add tap0 mode tap", "link set dev tap0 addrgenmode none",
+               "link set dev tap0 up")
     prefix = ("nsenter", f"--net=/run/netns/{namespace}")
     fabric.run = functools.partial(fabric.run, prefix=prefix)
     stack.callback(delattr, fabric, "run")
@@ -187,12 +189,12 @@ def test_broadcast_of_a_device_that_existed_before_waits_behind_no_backlog(make_
 
 
 @REQUIRES_TCX
-@pytest.mark.parametrize("count", [6000, 12_000])
+@pytest.mark.parametrize("count, does_exist", [(6000, True), (12_000, True), (12_000, False)])
 def test_backlog_of_a_device_that_existed_before_restores_no_former_address(
-        make_fabric, count: int) -> None:
+        make_fabric, count: int, does_exist: bool) -> None:
     fabric = make_fabric()
     with contextlib.ExitStack() as stack:
-        namespace, _, slow_address = start_with_existing_device(stack, fabric)
+        namespace, _, slow_address = start_with_existing_device(stack, fabric, does_exist)
         stack.enter_context(open_udp_socket(get_namespace(fabric, 2)))
         host = fabric.query("status")["hosts"][0]
         # This station answers no ARP request, as if its answers waited in the ring.

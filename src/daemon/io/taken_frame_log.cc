@@ -123,6 +123,7 @@ bool TakenFrameLog::Settle(const SentFrameCounts& counts, bool is_synchronized) 
     uint64_t& taken_count = value_->taken_counts[index];
     StoreCount(taken_count, std::max(taken_count, counts.entered_counts[index]));
   }
+  value_->passed_frame_count = 0;
   const uint64_t entered_count = counts.GetEnteredCount();
   if (is_adopted()) {
     // The filter counts a packet's frames first.
@@ -130,7 +131,6 @@ bool TakenFrameLog::Settle(const SentFrameCounts& counts, bool is_synchronized) 
     if (CountPendingFrames(0) == 0) value_->read_packet_count = passed_count;
     value_->read_announcement_count = LoadCount(value_->offered_announcement_count);
     value_->unentered_count = counts.offered_count - std::min(counts.offered_count, entered_count);
-    value_->passed_frame_count = 0;
     return true;
   }
   if (entered_count == settled_count_) return true;
@@ -163,24 +163,28 @@ bool TakenFrameLog::HasUnreadAnnouncement() const {
          LoadCount(value_->offered_announcement_count) > value_->read_announcement_count;
 }
 
-bool TakenFrameLog::CheckPassedFrame(Bytes frame, size_t frame_count) {
-  if (!is_adopted() || frame.size() < kEthernetHeaderSize) return false;
+TakenFrameLog::SourceAge TakenFrameLog::CheckSource(Bytes frame, size_t frame_count) {
+  if (!value_ || frame.size() < kEthernetHeaderSize) return SourceAge::kUnknown;
   const uint64_t source = LoadInteger<uint32_t>(&frame[kSourceSuffixOffset]);
-  if (source == value_->announced_source) return false;
-  if (PacketFields::Read(frame)) {
-    const uint64_t count = value_->passed_frame_count;
-    value_->passed_frame_count -= std::min<uint64_t>(count, frame_count);
-    return count > 0;
-  }
+  if (source == value_->announced_source) return SourceAge::kUnknown;
   const auto ether_type = LoadInteger<uint16_t>(&frame[kEthernetHeaderSize - 2]);
-  if (ether_type != kArpEtherType && ether_type != kIpv6EtherType) return false;
-  // In this order, a frame that enters the ring meanwhile still counts.
-  const uint64_t left_count = LoadCount(value_->sent.entered_counts[0]) + value_->unentered_count;
-  const uint64_t offered_count = LoadCount(value_->sent.offered_count);
-  value_->passed_frame_count =
-      offered_count - std::min(offered_count, left_count) + CountPendingFrames(0);
+  if (ether_type != kArpEtherType && (ether_type != kIpv6EtherType || PacketFields::Read(frame))) {
+    const uint64_t count = value_->passed_frame_count;
+    if (count == 0) return SourceAge::kUnknown;
+    value_->passed_frame_count -= std::min<uint64_t>(count, frame_count);
+    return SourceAge::kFormer;
+  }
+  // A frame that enters the ring meanwhile counts twice, which is safe.
+  uint64_t count = 0;
+  if (is_adopted()) {
+    const uint64_t left_count = LoadCount(value_->sent.entered_counts[0]) + value_->unentered_count;
+    count = std::max(LoadCount(value_->sent.offered_count), left_count) - left_count;
+  }
+  for (size_t index = 0; index < kTapQueueCount; ++index) count += CountPendingFrames(index);
+  // The frame itself is pending too.
+  value_->passed_frame_count = count - std::min<uint64_t>(count, frame_count);
   value_->announced_source = source;
-  return false;
+  return SourceAge::kNew;
 }
 
 uint64_t TakenFrameLog::CountPendingFrames(size_t queue_index) const {

@@ -36,9 +36,16 @@ class TakenFrameLog {
   // is TCP or has a socket. So a flood in that slot cannot get a socket's frames dropped.
   [[nodiscard]] bool IsPausable(Bytes frame) const;
   [[nodiscard]] bool HasUnreadAnnouncement() const;
-  // For each read. Returns whether a frame of ARP or neighbor discovery with another source may
-  // have passed this one in the qdisc of such a device; see tap_lanes.h.
-  bool CheckPassedFrame(Bytes frame, size_t frame_count);
+
+  enum class SourceAge : uint8_t {
+    kUnknown,
+    // The frame is of ARP or neighbor discovery, and the previous such one had another source.
+    kNew,
+    // The last such frame had another source, and may have passed this one in the device.
+    kFormer,
+  };
+  // Call it once for each read.
+  SourceAge CheckSource(Bytes frame, size_t frame_count);
 
   // See FrameCounterValue. Both are null without a counter.
   [[nodiscard]] uint64_t* steering_hash() const {

@@ -457,11 +457,11 @@ std::optional<Bytes> TapHostPort::ReadFrame(ClassSet /*readable_classes*/) {
       input_->Pop(batch_time_, std::max(link_time_, earliest_input_time_));
   if (!frame) return std::nullopt;
   if (reader_) taken_frames_.AddTaken(reader_->GetLastQueueIndex(), *frame, input_packet_count());
-  // A request such as DHCP's is a broadcast, and is answered even behind a later announcement.
-  const bool is_unicast = !frame->empty() && (frame->front() & 1) == 0;
-  is_input_stale_ =
-      input_->last_push_time() < connection_time_ ||
-      (is_unicast && reader_ && input_->last_push_time() < reader_->announcement_time());
+  // A request such as DHCP's is a broadcast, and is answered even behind a later announcement. No
+  // announcement passes another.
+  is_input_stale_ = input_->last_push_time() < connection_time_ ||
+                    (reader_ && input_->last_push_time() < reader_->announcement_time() &&
+                     PacketFields::Read(*frame) && (frame->front() & 1) == 0);
   link_time_ =
       std::max(link_time_, input_time()) +
       rate_.GetTransferTime(frame->size() + (input_packet_count() - 1) * kEthernetHeaderSize);

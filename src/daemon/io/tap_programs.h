@@ -68,12 +68,12 @@ struct FrameCounterValue {
   // The last four bytes of those sources.
   uint64_t offered_arp_source = 0;
   uint64_t read_arp_source = 0;
-  // Of a user's device: the source of the last frame of ARP or neighbor discovery that was read,
-  // and the most unread frames that it has passed in the qdisc.
+  // The source of the last frame of ARP or neighbor discovery that was read, and the most unread
+  // frames that it has passed.
   uint64_t announced_source = 0;
   uint64_t passed_frame_count = 0;
-  // The offered frames that will never enter the ring, as of the last time that the qdisc was
-  // empty.
+  // Of a user's device: the offered frames that will never enter the ring, as of the last time that
+  // the qdisc was empty.
   uint64_t unentered_count = 0;
   // See TakenFrameLog.
   std::array<uint64_t, kTapQueueCount> taken_counts{};

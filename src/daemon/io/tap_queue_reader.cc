@@ -144,8 +144,10 @@ bool TapQueueReader::ReadQueue(size_t index, bool has_paused_queue) {
     const bool has_no_socket = log_.is_adopted() && !log_.IsPausable(*frame);
     const size_t frame_count = input_.Push(ParseHeader(header), *frame, now,
                                            has_no_socket ? kUnpausedQueue : layout_index);
-    if (log_.HasUnreadAnnouncement()) announcement_time_ = now;
-    if (log_.CheckPassedFrame(*frame, frame_count)) announcement_time_ = now + Duration(1);
+    const TakenFrameLog::SourceAge age = log_.CheckSource(*frame, frame_count);
+    if (age != TakenFrameLog::SourceAge::kUnknown || log_.HasUnreadAnnouncement()) {
+      announcement_time_ = now + Duration(age == TakenFrameLog::SourceAge::kFormer ? 1 : 0);
+    }
     log_.AddRead(index, *frame, frame_count);
     Totals& totals = totals_[index];
     ++totals.read_count;

@@ -47,7 +47,7 @@ class TapQueueReader {
     return input_.last_queue_index() - std::min(input_.last_queue_index(), first_layout_index_);
   }
   [[nodiscard]] const Totals& GetTotals(size_t index) const { return totals_[index]; }
-  // Of a device with one queue: frames with an earlier push time precede its last announcement.
+  // Frames with an earlier push time may precede the host's last announcement.
   [[nodiscard]] TimePoint announcement_time() const { return announcement_time_; }
   // Returns those of `queues` whose rings are known to be empty now.
   TapQueueSet SelectEmptyQueues(TapQueueSet queues);
