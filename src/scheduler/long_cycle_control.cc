@@ -6,10 +6,11 @@
 namespace suvi {
 namespace {
 
-// A sample counts as at most one interval. So one stall, however long, is no shortage, but two
-// wake-ups in a row that are an interval late are, and so are four that are half an interval late.
+// The mean wake-up delay is a shortage from the same part of an interval at which BatchScheduler
+// leaves the phases. One stall, however long, is none, but two late wake-ups in a row can be.
+constexpr int kMaxWakeDelaysPerInterval = 4;
 constexpr int kWakeDelayHistory = 4;
-constexpr int kMaxWakeDelaysPerInterval = 3;
+constexpr int kMaxWakeDelayFactor = 3;
 constexpr int kWindowIntervals = 16;
 // A failed try costs about three intervals of overload.
 constexpr int kMaxPunctualWindowCount = 16;
@@ -36,9 +37,12 @@ void LongCycleControl::BeginBatch(TimePoint now, const BatchScheduler& batches,
                                   std::optional<Duration> wake_delay, PortSet requesting_ports) {
   const Duration interval = batches.interval();
   is_following_ = (requesting_ports & followed_ports_).size() >= min_request_count_;
-  if (wake_delay)
-    mean_wake_delay_ += (std::min(*wake_delay, interval) - mean_wake_delay_) / kWakeDelayHistory;
-  const bool is_late = mean_wake_delay_ > interval / kMaxWakeDelaysPerInterval;
+  const Duration max_delay = interval / kMaxWakeDelaysPerInterval;
+  if (wake_delay) {
+    const Duration sample = std::min(*wake_delay, kMaxWakeDelayFactor * max_delay);
+    mean_wake_delay_ += (sample - mean_wake_delay_) / kWakeDelayHistory;
+  }
+  const bool is_late = mean_wake_delay_ > max_delay;
   if (is_late) punctual_window_count_ = 0;
   const double interval_count = ToSeconds(now - window_start_time_) / ToSeconds(interval);
   if (is_short_of_cpu_ ? interval_count < kWindowIntervals : !is_late) return;

@@ -44,6 +44,13 @@ TEST_F(LongCycleControlTest, OneStallIsNoShortage) {
   EXPECT_TRUE(control.is_long() && control.has_request());
 }
 
+TEST_F(LongCycleControlTest, WakeUpsThatKeepMissingTheirStageAreAShortage) {
+  RunBatches(100, kInterval / 5, 0.9);
+  EXPECT_FALSE(control.is_long());
+  RunBatches(4, kInterval / 3, 0.9);
+  EXPECT_TRUE(control.is_long());
+}
+
 TEST_F(LongCycleControlTest, StaysLongWhileWakeUpsAreLate) {
   RunBatches(2, kInterval, 0.9);
   for (int batch = 0; batch < 1000; ++batch) {
