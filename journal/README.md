@@ -118,6 +118,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [class-results.md](class-results.md) | Classes in results, and recording other programs |
 | [training-workloads.md](training-workloads.md) | Training jobs, and classes in the traffic hosts |
 | [transit-path.md](transit-path.md) | The receive arena and the forwarding table |
+| [hop-work.md](hop-work.md) | The work of each hop: link queues, the choice of hop and wire time |
 | [wake-up-cost.md](wake-up-cost.md) | Shared branch predictors, and the fixed cost of a batch, a datagram and a probe |
 | [kernel-time.md](kernel-time.md) | What sockets, wake-ups and overload cost on 32 cores |
 | [overload-feedback.md](overload-feedback.md) | The long cycle, and other work that lateness adds |
