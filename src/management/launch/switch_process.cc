@@ -132,10 +132,10 @@ void SwitchProcess::SpawnProgram(const std::filesystem::path& program,
   const int base_nice = getpriority(PRIO_PROCESS, 0);
   const std::string nice_setting =
       std::string(kBatchNiceVariable) + "=" + std::to_string(base_nice + options.nice_increment);
-  static const std::string kSharedAddressSetting = DrawCodeAddressSetting();
+  static const std::string shared_address_setting = DrawCodeAddressSetting();
   // A switch that has died gets an address of its own, so that no crash tells about the next one.
   const std::string address_setting =
-      is_successor || ReadOwnerPid() == 0 ? kSharedAddressSetting : DrawCodeAddressSetting();
+      is_successor || ReadOwnerPid() == 0 ? shared_address_setting : DrawCodeAddressSetting();
   std::vector environment = {address_setting.c_str()};
   if (options.nice_increment > kMaxStartNiceIncrement) environment.push_back(nice_setting.c_str());
   for (char** setting = environ; *setting != nullptr; ++setting) environment.push_back(*setting);
