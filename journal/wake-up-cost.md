@@ -90,3 +90,39 @@ Neither runs if the batch interval is under 3 ms. With 1 ms probes and a core fo
 | Profile-guided optimization, trained on the swing and on this storage run | -0.7% | -4.1% |
 
 None was adopted. The first two would exclude QEMU's default processor, and the third still needs a build that compiles twice and runs a fabric.
+
+The switch's constants on the code's huge pages, by a linker script, saved 0.3 to 0.5%, and were left out.
+
+## Why 1 ms probes cost more than in 0.4.0
+
+Two versions cannot share a fabric, and separate runs differed by 15%. So both fabrics ran at once on the same cores: six switches in real time at 500 Mbit/s, and `small` slowed down 16 times. The switches' µs for each packet:
+
+| | 0.4.0; 0.5.0 | 0.4.0; with this file's changes, and the others of that day |
+|---|---|---|
+| Real time | 12.7; 14.8, and 13.7; 16.6 | 12.5; 13.0 |
+| Slowed down | 14.9; 17.0 | 15.1; 15.2 |
+
+**Wrong guess:** that idle cores buy extra wake-ups. 0.5.0 woke at most 10% more often, and sent as many datagrams. The real-time gap of 17 to 21% was:
+
+| Cause | Part of the CPU time |
+|---|---|
+| User time, a fifth more in the ToRs and two fifths more in transit. It is spread over classes, custody and runs | 10% |
+| ... of which short runs: a `malloc` at each hop, and a hash lookup in each release of any packet | 3.5% |
+| The heartbeat threads' runs, on a machine that is only slightly late | 3 to 8% |
+| Their timer and the CPU clock, in each period. The timer is the core's earliest, so setting it reprograms the hardware | 2.5% |
+| A descriptor table that two threads share, which makes each system call count references | 1.5% |
+
+Runs of two packets were too short for the arena and too long for the pool. The arena now keeps them from 2 KB on, and a packet records whether it has a long buffer. Each change saved 2% at 500 to 700 Mbit/s. A run between two hosts of one rack is still copied to a `malloc` buffer.
+
+With the equivalent of 16 ms probes on `reference` (`bench/main_job.py probes --slowdown 8 --period-ms 16`, one run each), 0.4.0 took 38.3 µs a packet, was `cpu_limited`, and took 8,267 link ends down. The new code took 27.3 and none. Much of that is the long cycle of [overload-feedback.md](overload-feedback.md), which sent 0.98 datagrams a packet instead of 1.40.
+
+## What is left
+
+With short probes, a transit switch spends 37% of its time in `sendmmsg`, 13% in `recvmmsg`, 6% in sleeping and polling, and 41% in user space, where no function but the copy has 2%. The kernel's part is mostly misses on the receiver's socket, which no process can prefetch.
+
+| Not adopted | Why |
+|---|---|
+| A third loopback address for routine probes, past the socket group's program | Two fabrics at once: -3.3% when idle. Under load a probe travels with data. It needs one more socket, and a second deferrable descriptor where some links are remote |
+| A connected socket for each link, which keeps its route | Not built. The route costs about 0.6 µs, and a model with one sending socket for each link had cost 1 µs more for each datagram |
+| The sender's time instead of the kernel's timestamp | Not built. It could save 0.27 µs a datagram, under 1%, and needs a field in each header |
+| No second poll after a blocking one | Not built. A loaded switch sleeps instead of blocking, and polls once |
