@@ -395,8 +395,8 @@ void StreamHostPort::RecordHiddenReads(const UnreadPacketLog& log) {
 
 void StreamHostPort::CountUnreadPackets(Connection& connection) {
   RecordHiddenReads(connection.unread_packets);
-  storage_.counters.unread.Add(
-      std::exchange(connection.unread_packets, UnreadPacketLog()).packet_count());
+  storage_.counters.unread.Add(connection.unread_packets.packet_count());
+  connection.unread_packets.Clear();
   StoreUnreadCount();
 }
 

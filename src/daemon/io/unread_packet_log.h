@@ -30,6 +30,7 @@ class UnreadPacketLog {
   // closes sets the error before it frees what it has not read. No write may lie between them.
   [[nodiscard]] std::optional<uint32_t> SampleSocket(const FileDescriptor& socket) const;
   void RemoveReadWrites(uint32_t sample);
+  void Clear() { RemoveReadWrites(/*sample=*/0); }
 
  private:
   struct Write {
