@@ -9,9 +9,9 @@ namespace {
 constexpr size_t kChunkSize = 3 * ReceiveArena::kBufferSize;
 // A larger arena would exceed the cache by far, and a copy then costs little beside the misses.
 constexpr size_t kMaxChunkCount = 32;
-// On the heap, whose huge page is resident anyway; see SlotMemory. The reference preset rarely
-// needs more.
-constexpr size_t kHeapChunkCount = 6;
+// On the heap, whose huge pages are resident anyway; see SlotMemory. The reference preset rarely
+// needs more, also in the long cycle. The page faults of further chunks come when a load begins.
+constexpr size_t kHeapChunkCount = 16;
 
 // Each slot has an open chunk, and needs another in reserve before it retains anything.
 size_t CountChunks(size_t retained_size) {

@@ -26,9 +26,9 @@ void ExhaustHeapBelow(uintptr_t address) {
 }  // namespace
 
 size_t ChooseHugePageHeapSize(bool is_tor, size_t rack_count, size_t memory_size) {
-  constexpr size_t kTorSize = 2 * kHugePageSize;
-  constexpr size_t kTransitSize = kHugePageSize;
-  if (rack_count * (kTorSize + kTransitSize) > memory_size / 4) return 0;
+  constexpr size_t kTorSize = 3 * kHugePageSize;
+  constexpr size_t kTransitSize = 2 * kHugePageSize;
+  if (rack_count * (kTorSize + kTransitSize) > memory_size / 3) return 0;
   return is_tor ? kTorSize : kTransitSize;
 }
 
