@@ -34,6 +34,9 @@ constexpr double kMinBytesPerPeriod = 16;
 constexpr double kMaxProbeWaitPeriods = kDeadIntervalPeriods - 2.5;
 // Probes that kept the queue shorter would hide it from the ProbePacer, whose fallback saves more.
 constexpr int kMaxProbeQueuePeriods = 2 * kDeadIntervalPeriods;
+// A queue above the dead interval that the limit and the fallback have not removed in this time is
+// the probes' own.
+constexpr int kMaxLongQueuePeriods = 128;
 
 // A neighbor's timestamps can have any value, and sums of these durations must not overflow.
 Duration ConvertDifference(uint64_t tick_count) {
@@ -58,7 +61,7 @@ bool SendRate::IsOverrun() const { return lasting_delay_ > kMaxExcessPeriods * p
 
 bool SendRate::DefersProbe(Duration time_since_probe, bool has_waiting_data) const {
   if (time_since_probe >= kMaxProbeWaitPeriods * period()) return false;
-  return lasting_delay_ > kMaxProbeQueuePeriods * period() ||
+  return are_probes_excessive_ || lasting_delay_ > kMaxProbeQueuePeriods * period() ||
          (has_waiting_data && limit_ && -budget_ > limit_->GetBytesIn(period()));
 }
 
@@ -72,11 +75,19 @@ void SendRate::HandleProbe(const Probe& probe, Duration round_trip, size_t datag
   const bool is_rising = delay >= previous_delay_;
   lasting_delay_ = std::min(delay, std::exchange(previous_delay_, delay));
   short_delay_count_ = 2 * delay < GetTargetDelay() ? short_delay_count_ + 1 : 0;
+  UpdateProbeExcess(round_trip, now);
   if (!limit_) {
     needs_full_datagrams_ = lasting_delay_ > period() / 2;
     if (lasting_delay_ <= period() || !is_rising) return;
   }
   if (UpdateDrain(lasting_delay_, round_trip, now)) UpdateLimit(delay, is_rising, now);
+}
+
+// A failed drain takes the probes' standing queue for the path, so min_round_trip_ cannot show it.
+void SendRate::UpdateProbeExcess(Duration round_trip, TimePoint now) {
+  shortest_round_trip_ = std::min(shortest_round_trip_, round_trip);
+  if (round_trip - shortest_round_trip_ <= kDeadIntervalPeriods * period()) short_queue_time_ = now;
+  are_probes_excessive_ |= limit_ && now - short_queue_time_ > kMaxLongQueuePeriods * period();
 }
 
 Duration SendRate::MeasureQueueDelay(const ProbeTimes& times, Duration round_trip) {
@@ -171,6 +182,7 @@ void SendRate::SetLimit(Rate rate) {
   limit_ = rate;
   if (*limit_ >= link_rate_) {
     limit_.reset();
+    are_probes_excessive_ = false;
     needs_full_datagrams_ = false;
     drain_.reset();
   }

@@ -36,6 +36,8 @@ class SendRate {
   void HandleProbe(const Probe& probe, Duration round_trip, size_t datagram_size, TimePoint now);
   // Between probes, the link should send only full datagrams.
   [[nodiscard]] bool needs_full_datagrams() const { return needs_full_datagrams_; }
+  // The probes alone have filled the underlay, so all of them wait until the limit ends.
+  [[nodiscard]] bool are_probes_excessive() const { return are_probes_excessive_; }
   // The underlay's queue is longer than the limit lets data make it.
   [[nodiscard]] bool IsOverrun() const;
   // Probes alone can fill an underlay. So they leave a part of the limit to waiting data, and let a
@@ -53,6 +55,7 @@ class SendRate {
   };
 
   void ApplyLimit(TimePoint now, PortStatus& status);
+  void UpdateProbeExcess(Duration round_trip, TimePoint now);
   Duration MeasureQueueDelay(const ProbeTimes& times, Duration round_trip);
   // Returns false if the previous measurement is too recent.
   bool MeasureReceivedRate(const Probe& probe);
@@ -80,6 +83,11 @@ class SendRate {
   Duration previous_delay_{};
   // The shorter of the last two.
   Duration lasting_delay_{};
+
+  // Of the session, and when a round trip last exceeded it by at most the dead interval.
+  Duration shortest_round_trip_ = Duration::max();
+  TimePoint short_queue_time_;
+  bool are_probes_excessive_ = false;
 
   // From the probe of the last measurement.
   uint64_t received_byte_count_ = 0;

@@ -220,7 +220,7 @@ TEST(UnderlayLimitsTest, ProbesLetAFullQueueDrainOnceTheUnderlayHasRoom) {
 
 // A pod's probes need 4,000 datagrams a second, and get 3,000. At half their rate, the rest would
 // carry 333 full packets, of which half are for each rack.
-TEST(KnownIssueTest, SaturatedUnderlayCarriesDataBesideTheProbes) {
+TEST(UnderlayLimitsTest, SaturatedUnderlayCarriesDataBesideTheProbes) {
   TestFabric fabric(BuildDistributedClos({"underlay_mtu=576", "max_probe_period=1ms"}));
   FlowTable flows;
   for (HostIndex host = 0; host < 12; host += 2) {
@@ -230,8 +230,21 @@ TEST(KnownIssueTest, SaturatedUnderlayCarriesDataBesideTheProbes) {
   fabric.RunFor(50ms);
   fabric.model().underlay_limits = ParseUnderlayLimits("10Gbit,3000,10Gbit");
   fabric.RunFor(1s);
-  const uint64_t delivered_count = CountDeliveries(fabric, 1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(delivered_count, 333 / 2 / 2), "delivered_count");
+  // One rack's share of so few packets varies by half, so this is the mean of the six.
+  const auto count_packets = [&] {
+    uint64_t count = 0;
+    for (const SimulatedSwitch& process : fabric.switches())
+      count += process.shared_state().counters().delivered.Get();
+    return count;
+  };
+  const uint64_t initial_count = count_packets();
+  fabric.RunFor(1s);
+  EXPECT_GE((count_packets() - initial_count) / 6, 333 / 2 / 2);
+
+  fabric.model().underlay_limits.reset();
+  fabric.RunFor(500ms);
+  EXPECT_GT(MeasurePodGoodput(fabric, 100ms), 0.75 * kLinkBps)
+      << "the limit must end with its cause";
 }
 
 }  // namespace
