@@ -7,7 +7,7 @@ Every bug that was known in 0.5.0, or that independent testers, all models, have
 - **Impossible** gives the argument. It is *checked* if a model other than its author has read and accepted it.
 - **Open** and **partly fixed** say what was tried, and name the expected failure if there is one.
 
-Of 223 rows, 115 are fixed, 32 partly fixed, 58 open, 8 impossible and 10 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
+Of 224 rows, 116 are fixed, 32 partly fixed, 58 open, 8 impossible and 10 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
 
 | Label | Bug | Outcome | Evidence |
 |---|---|---|---|
@@ -15,6 +15,7 @@ Of 223 rows, 115 are fixed, 32 partly fixed, 58 open, 8 impossible and 10 no bug
 | Review | A flood from behind NAT to many ports stops the host's own flows | Fixed | `FloodOfManyPortsLeavesASocketHalfOfTheLink` ([entry](bugs/masqueraded-port-flood-takes-all-turns.md)) |
 | PORTS-5 | On a device that existed before, a new MAC address waits behind the backlog | Fixed | `test_backlog_of_a_device_that_existed_before_restores_no_former_address`. Not rerun before Linux 6.6, or for an IPv6 host's silent change ([entry](bugs/existing-tap-device-delays-announcement.md)) |
 | TEST1-2 | Frames that an announcement has passed restore a guest's former MAC address | Fixed | `test_backlog_of_a_device_that_existed_before_restores_no_former_address`, also on a created device ([entry](bugs/lanes-restore-former-address.md)) |
+| TEST1-3 | A flow of another class in the same slot reorders a TAP host's fragmented flow | Fixed | `FlowInTheSameSlotChangesNoClassWithinADatagram` ([entry](bugs/slot-collision-passes-fragments.md)) |
 | PORTS-7 | On such a device, a socket loses packets beside a forwarded flood | Partly fixed | `FloodOfManyFlowsLeavesASocketsFrameOfAUsersDevicePausable`, `test_routed_flood_costs_a_slowed_socket_of_a_device_that_existed_before_no_packet`. Open if a bridged or tunneled flood fills the 262,144 frames of a slowed lane |
 | K10 | A host pauses within a datagram while it sends other fragments | Open | The timeout is now 500 ms. [A pause looks like a lone fragment](fragments-across-classes.md#limits), but no checked proof excludes every design |
 | FRAGMENTS-1 | A lone fragment makes a stream port spread later datagrams | Partly fixed | `DatagramsAreStillAwaitedAfterOneLoneFragment`, `PausedDatagramStaysTogetherAmidLoneFragments`. Open, by reading, if that connection also writes other frames within the paused datagram ([entry](bugs/lone-fragment-ends-protection.md)) |

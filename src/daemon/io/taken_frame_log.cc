@@ -5,10 +5,17 @@
 #include <atomic>
 
 #include "base/errors.h"
+#include "base/system_time.h"
+#include "core/wire/fragment.h"
 #include "daemon/io/tap_steering.h"
 
 namespace suvi {
 namespace {
+
+// The slot of a datagram that is forgotten keeps its class until Settle.
+constexpr size_t kMaxOpenDatagramCount = 128;
+// Linux's ipfrag_time, after which the receiver has discarded the datagram.
+constexpr Duration kReassemblyTimeout = std::chrono::seconds(30);
 
 template <typename Count>
 Count LoadCount(Count& count) {
@@ -77,8 +84,31 @@ void TakenFrameLog::AddRead(size_t queue_index, Bytes frame, size_t frame_count)
       AddLeftFrames(value_->source_slots[*index], frame_count);
     }
   } else if (const std::optional<size_t> index = GetFlowSlotIndex(frame)) {
-    AddLeftFrames(value_->flow_slots[*index], frame_count);
+    LeaveFlowSlot(*index, queue_index, frame, frame_count);
   }
+}
+
+// Later fragments have no ports, and count in another slot. So the first stands for them until the
+// last is read, or a flow that shares its slot could change the class in between.
+void TakenFrameLog::LeaveFlowSlot(size_t slot_index, size_t queue_index, Bytes frame,
+                                  size_t frame_count) {
+  if (const std::optional<IpPacket> packet = ParseIpFrame(frame); packet && packet->is_fragment()) {
+    const FragmentInfo fragment(*packet);
+    if (fragment.is_first && !fragment.is_last) {
+      if (open_datagrams_.size() == kMaxOpenDatagramCount)
+        open_datagrams_.erase(open_datagrams_.begin());
+      return open_datagrams_.push_back({fragment.datagram_hash, queue_index, slot_index,
+                                        GetMonotonicTime() + kReassemblyTimeout});
+    }
+    const auto datagram = std::ranges::find_if(open_datagrams_, [&](const OpenDatagram& other) {
+      return other.hash == fragment.datagram_hash && other.queue_index == queue_index;
+    });
+    if (fragment.is_last && datagram != open_datagrams_.end()) {
+      AddLeftFrames(value_->flow_slots[datagram->slot_index], 1);
+      open_datagrams_.erase(datagram);
+    }
+  }
+  AddLeftFrames(value_->flow_slots[slot_index], frame_count);
 }
 
 // Two classes share a queue only if they have taken it at the same instant.
@@ -134,10 +164,16 @@ bool TakenFrameLog::Settle(const SentFrameCounts& counts, bool is_synchronized) 
     return true;
   }
   if (entered_count == settled_count_) return true;
+  std::erase_if(open_datagrams_, [now = GetMonotonicTime()](const OpenDatagram& datagram) {
+    return datagram.expiry_time <= now;
+  });
   // A state covers only frames of `counts` if no other had begun when it was read.
   const auto settle_choice = [&](SteeringChoice& choice) {
     const uint32_t state = LoadEnteredState(choice);
-    if (state == choice.left_state) return true;
+    const auto is_in_slot = [&](const OpenDatagram& datagram) {
+      return &value_->flow_slots[datagram.slot_index] == &choice;
+    };
+    if (state == choice.left_state || std::ranges::any_of(open_datagrams_, is_in_slot)) return true;
     if (LoadCount(value_->begun_count) != entered_count) return false;
     StoreCount(choice.left_state, state);
     return true;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
+#include "base/units.h"
 #include "core/wire/byte_io.h"
 #include "daemon/io/tap_programs.h"
 
@@ -56,10 +58,21 @@ class TakenFrameLog {
   }
 
  private:
+  // A datagram whose first fragment was read, and still counts in its flow slot.
+  struct OpenDatagram {
+    uint64_t hash;
+    size_t queue_index;
+    size_t slot_index;
+    TimePoint expiry_time;
+  };
+
+  void LeaveFlowSlot(size_t slot_index, size_t queue_index, Bytes frame, size_t frame_count);
   // Returns null unless exactly one class's group can have the frame.
   [[nodiscard]] SteeringChoice* FindGroup(size_t queue_index, Bytes frame) const;
 
   std::shared_ptr<FrameCounterValue> value_;
+  // Oldest first.
+  std::vector<OpenDatagram> open_datagrams_;
   // What Flush has yet to count.
   size_t frame_count_ = 0;
   size_t queue_index_ = 0;

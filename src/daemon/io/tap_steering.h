@@ -5,7 +5,7 @@
 // while both counts are equal. If the ToR's count lags, after a kill or a loss, the choice stays.
 //
 // 1. The class of a flow slot, the packets with one hash of their addresses, protocol and ports.
-//    It follows the packet's own class whenever the ToR has read all the slot's frames. The ToR
+//    It follows the packet's own class whenever the ToR has read all the slot's datagrams. The ToR
 //    classifies each frame again, so a slot's class decides only which pause applies.
 // 2. The queue of a group, the packets of one class with one hash of their destination and
 //    protocol. A slow destination pauses its queue, so it should have that queue to itself. A group

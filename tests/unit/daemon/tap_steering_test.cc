@@ -310,6 +310,14 @@ TEST_F(TapSteeringTest, TorAndProgramReadAnyExtensionHeadersAlike) {
       ASSERT_GE(queue_index, kFirstHashedQueue) << count;
     }
     TakeFrame(queue_index, frame);
+    const std::optional<IpPacket> packet = ParseIpFrame(frame);
+    if (!packet || !packet->is_fragment() || packet->is_later_fragment()) continue;
+    // A first fragment stays in its slot until the last one is read.
+    std::ranges::find_if(fields.headers, [](const TestExtensionHeader& header) {
+      return header.type == IPPROTO_FRAGMENT && header.value % 2 == 1;
+    })->value = 8;
+    frame = fields.Build();
+    TakeFrame(SelectQueue(frame), frame);
   }
 }
 
@@ -368,6 +376,42 @@ TEST_F(TapSteeringTest, FlowChangesItsQueueOnceItsLostFramesAreSettled) {
 }
 
 // Each flow is a thread that can stop within a datagram. The queues are read in any order.
+TEST_F(TapSteeringTest, FlowInTheSameSlotChangesNoClassWithinADatagram) {
+  for (const bool has_rest_entered : {true, false}) {
+    SCOPED_TRACE(has_rest_entered);
+    const auto build_frame = [&](uint16_t fragment_field) {
+      return BuildUdpFrame(kHostAddress + 1, {.port = static_cast<uint16_t>(1 + has_rest_entered),
+                                              .type_of_service = kTrainingService,
+                                              .fragment_field = fragment_field});
+    };
+    const Frame first = build_frame(0x2000);
+    const Frame last = build_frame(4);
+    const Frame whole = build_frame(0);
+    Frame other;
+    for (uint16_t port = 1; GetFlowSlotIndex(other) != GetFlowSlotIndex(first); ++port)
+      other = BuildUdpFrame(kHostAddress + 2, {.port = port});
+
+    const size_t queue_index = SelectQueue(first);
+    TakeFrame(queue_index, first);
+    ASSERT_TRUE(log_.Settle(log_.ReadSentCounts().value(), /*is_synchronized=*/false));
+    size_t last_index = has_rest_entered ? SelectQueue(last) : 0;
+    const size_t other_index = SelectQueue(other);
+    if (!has_rest_entered) last_index = SelectQueue(last);
+    const size_t whole_index = SelectQueue(whole);
+    EXPECT_EQ(whole_index, last_index);
+
+    TakeFrame(last_index, last);
+    TakeFrame(other_index, other);
+    TakeFrame(whole_index, whole);
+    // The slot is free again, so the other flow joins the group of its own class.
+    const Frame sibling = BuildUdpFrame(kHostAddress + 2, {.port = 0});
+    const size_t default_index = SelectQueue(sibling);
+    EXPECT_EQ(SelectQueue(other), default_index);
+    TakeFrame(default_index, sibling);
+    TakeFrame(default_index, other);
+  }
+}
+
 TEST_F(TapSteeringTest, FlowsThatChangeTheirClassesAndSendFragmentsStayInOrder) {
   LoadProgram({.rules = {{kTrainingClass, IPPROTO_UDP, {}, {{1, 2}}}}});
   struct Flow {
