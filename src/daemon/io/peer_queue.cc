@@ -1,11 +1,11 @@
 #include "daemon/io/peer_queue.h"
 
-#include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <linux/unix_diag.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
-#include <array>
 #include <cerrno>
 
 #include "daemon/io/socket_diagnostics.h"
@@ -77,12 +77,9 @@ bool IsPeerVisible(const FileDescriptor& socket) {
 }
 
 std::optional<uint32_t> QueryUnfinishedWriteSize(const FileDescriptor& socket) {
-  // It is the value of SIOCOUTQ, without the security modules' checks of an ioctl.
-  std::array<uint32_t, SK_MEMINFO_WMEM_ALLOC + 1> values{};
-  socklen_t size = sizeof values;
-  if (getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &size) != 0)
-    return std::nullopt;
-  return values[SK_MEMINFO_WMEM_ALLOC];
+  int size = 0;
+  if (ioctl(socket.get(), SIOCOUTQ, &size) != 0) return std::nullopt;
+  return size;
 }
 
 }  // namespace suvi
