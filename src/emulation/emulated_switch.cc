@@ -78,7 +78,6 @@ void EmulatedSwitch::BeginBatch(TimePoint now, std::optional<Duration> wake_dela
   const LongCycleControl& long_cycle = parts.scheduler.long_cycle_control();
   parts.core.SetLongCycle(long_cycle.is_long(), long_cycle.has_request());
   parts.wires.timing().SetLongCycle(long_cycle.is_long());
-  parts.state.service().is_cycle_long.Set(long_cycle.is_long());
   parts.wires.BeginBatch(now, elapsed, limits);
   parts.heartbeat_account.Update(parts.state, parts.wires.timing());
   parts.core.BeginBatch(now, parts.earliest_time);

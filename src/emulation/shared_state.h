@@ -96,8 +96,6 @@ struct WireService {
   SharedValue<TimePoint> due_time;
   // When the switch last sent heartbeats because its batches were late.
   SharedValue<TimePoint> heartbeat_time;
-  // See LongCycleControl.
-  SharedValue<bool> is_cycle_long;
   // From GetGapBegin until a batch.
   SharedRing<WireWait, 256> gaps;
   // Between two echoes. An echo with a round trip of over one period is here after any wait.

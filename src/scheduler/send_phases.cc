@@ -20,8 +20,6 @@ constexpr Duration kMinLongCycleInterval = std::chrono::milliseconds(3);
 // In intervals. The ToRs begin their batches within the first, and have ended them by the second.
 constexpr double kLongTorSpread = 1;
 constexpr double kLongTorStageLength = 1.1;
-// Midway between the last ToR's delivery and the first one's next read, so that either can be late.
-constexpr double kLongHostOffset = 1.5;
 
 double GetFirstStageLength(int group_count) {
   return group_count == 1 ? kTorStageLength : kStaggeredTorStageLength;
@@ -87,7 +85,5 @@ BatchCycle SendPhases::GetHostCycle() const {
   if (group_count_ == 4) cycle.phases.push_back({0.5 - stage_length_});
   return cycle;
 }
-
-BatchCycle SendPhases::GetLongHostCycle() { return {kStaggeredIntervalCount, {{kLongHostOffset}}}; }
 
 }  // namespace suvi

@@ -29,8 +29,6 @@ class SendPhases {
     return (tier == 0 ? 2 * port.send_group : 0) + (port.is_uplink ? 0 : 1);
   }
   [[nodiscard]] BatchCycle GetHostCycle() const;
-  // For hosts whose ToRs run the long cycle.
-  [[nodiscard]] static BatchCycle GetLongHostCycle();
 
  private:
   // In batch intervals from the start of the group's first stage.

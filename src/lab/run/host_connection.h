@@ -32,7 +32,7 @@ class HostConnection {
   // A socket has refused frames.
   [[nodiscard]] bool is_paused() const { return paused_outputs_ != 0; }
   [[nodiscard]] const FileDescriptor& socket() const { return outputs_[kDefaultClass].socket; }
-  [[nodiscard]] TrafficHost& host() const { return host_; }
+  [[nodiscard]] const TrafficHost& host() const { return host_; }
 
  private:
   // The sending side of one connection.

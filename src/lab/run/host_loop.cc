@@ -7,7 +7,6 @@
 
 #include "base/errors.h"
 #include "base/system_time.h"
-#include "scheduler/send_phases.h"
 
 namespace suvi {
 namespace {
@@ -68,7 +67,6 @@ void HostLoop::Run(const std::stop_token& stop_token) {
       stalls_.emplace_back(pass_time - lateness - batch_interval_, pass_time);
     interval_end = pass_time + batch_interval_;
     const bool is_timer = wait_start_time < deadline && deadline <= pass_time;
-    FollowTorCycles(scheduler);
     scheduler.BeginBatch(pass_time, is_timer ? std::optional(pass_time - deadline) : std::nullopt);
     ServeDueConnections(pass_time, scheduler);
   }
@@ -85,18 +83,6 @@ void HostLoop::WaitForEvents(TimePoint deadline) {
   eventfd_read(wake_event_.get(), &count);
   is_wake_pending_ = false;
   std::ranges::transform(connections_, deadlines_.begin(), &HostConnection::GetDeadline);
-}
-
-void HostLoop::FollowTorCycles(BatchScheduler& scheduler) {
-  const bool is_long =
-      std::ranges::all_of(long_cycle_flags_, [](const auto* flag) { return flag->Get(); });
-  if (std::exchange(is_cycle_long_, is_long) == is_long) return;
-  const BatchCycle cycle = is_long ? SendPhases::GetLongHostCycle() : cycle_;
-  scheduler.SetCycle(cycle);
-  for (size_t index = 0; index < connections_.size(); ++index) {
-    connections_[index].host().SetReadSpacing(cycle.interval_count);
-    deadlines_[index] = connections_[index].GetDeadline();
-  }
 }
 
 void HostLoop::ServeDueConnections(TimePoint pass_time, BatchScheduler& scheduler) {

@@ -21,10 +21,6 @@ class HostLoop {
 
   // Call before Run.
   void AddConnection(HostConnection connection, Rate link_rate);
-  // Call it before Run for the ToR of each connection. `is_cycle_long` must outlive the loop.
-  void AddTor(const SharedValue<bool>& is_cycle_long) {
-    long_cycle_flags_.push_back(&is_cycle_long);
-  }
   // Returns after a stop request. Even if it throws, the connections are closed.
   void Run(const std::stop_token& stop_token);
 
@@ -44,15 +40,11 @@ class HostLoop {
  private:
   // Waits until `deadline` at most, and sets descriptors_ and deadlines_ from the events.
   void WaitForEvents(TimePoint deadline);
-  // While all ToRs run the long cycle, a second pass in it would only take their CPU time.
-  void FollowTorCycles(BatchScheduler& scheduler);
   void ServeDueConnections(TimePoint pass_time, BatchScheduler& scheduler);
   void ServeConnection(size_t index, TimePoint now, BatchScheduler& scheduler);
 
   Duration batch_interval_;
   BatchCycle cycle_;
-  std::vector<const SharedValue<bool>*> long_cycle_flags_;
-  bool is_cycle_long_ = false;
   std::vector<Rate> link_rates_;
   FileDescriptor wake_event_;
   std::atomic<bool> is_wake_pending_ = false;

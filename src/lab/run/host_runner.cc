@@ -81,9 +81,7 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
     if (location.rack != previous_rack && index * thread_count >= loops_.size() * hosts.size()) {
       loops_.push_back(std::make_unique<HostLoop>(batch_interval, phases.GetHostCycle()));
     }
-    if (std::exchange(previous_rack, location.rack) != location.rack) {
-      loops_.back()->AddTor(fabric.GetSharedState(location.rack).service().is_cycle_long);
-    }
+    previous_rack = location.rack;
     host_loops_[host] = loops_.back().get();
     loops_.back()->AddConnection(
         {*session_.FindHost(host), fabric.GetHostSocketPath(host), port.rate, lead_time},

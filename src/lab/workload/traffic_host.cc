@@ -18,11 +18,13 @@ class TrafficHost::Implementation {
       : context_(context),
         index_(index),
         link_rate_(GetHostLinkRate(context.topology, index)),
+        lead_time_(std::max(
+            context.options.lead_batch_count * context.topology.settings.batch_interval.value(),
+            link_rate_.GetTransferTime(context.options.lead_size) + kMinLeadTime)),
         bucket_arrivals_(context.records.bucket_arrivals[context.codec.GetRack(index)]),
         notices_(context.codec, index),
         sender_(context, index, notices_),
         receiver_(context, index, notices_) {
-    SetReadSpacing(1);
     const HostPlacement& placement = context.placement;
     if (context.tracker.has_peers() &&
         std::ranges::binary_search(placement.active_hosts[placement.local_machine], index)) {
@@ -43,13 +45,6 @@ class TrafficHost::Implementation {
       const std::scoped_lock lock(context_.port_failure_mutex);
       context_.records.port_failures.push_back({now, index_, has_received_frame_});
     }
-  }
-
-  void SetReadSpacing(int64_t interval_count) {
-    const TrafficOptions& options = context_.options;
-    lead_time_ = std::max(std::max(interval_count, options.lead_batch_count) *
-                              context_.topology.settings.batch_interval.value(),
-                          link_rate_.GetTransferTime(options.lead_size) + kMinLeadTime);
   }
 
   void PrefetchState() const {
@@ -279,7 +274,7 @@ class TrafficHost::Implementation {
   TrafficContext& context_;
   const HostIndex index_;
   const Rate link_rate_;
-  Duration lead_time_{};
+  const Duration lead_time_;
   BucketCounts& bucket_arrivals_;
   NoticeQueue notices_;
   FlowSender sender_;
@@ -316,10 +311,6 @@ TrafficHost::~TrafficHost() = default;
 
 void TrafficHost::SetConnected(TimePoint now, bool is_connected) {
   implementation_->SetConnected(now - implementation_->start_time(), is_connected);
-}
-
-void TrafficHost::SetReadSpacing(int interval_count) {
-  implementation_->SetReadSpacing(interval_count);
 }
 
 void TrafficHost::PrefetchState() const { implementation_->PrefetchState(); }

@@ -26,8 +26,6 @@ class TrafficHost {
   // The port starts disconnected. After each connection the host announces itself by ARP. A
   // disconnection is recorded as a PortFailure.
   void SetConnected(TimePoint now, bool is_connected);
-  // The ToR reads once in `interval_count` batch intervals, so the host runs that far ahead.
-  void SetReadSpacing(int interval_count);
   // Takes one Ethernet frame, without its length.
   void HandleFrame(TimePoint now, Bytes frame);
   // Starts the flows that are due and handles timeouts. Call it also while the port is blocked or
