@@ -123,6 +123,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [kernel-time.md](kernel-time.md) | What sockets, wake-ups and overload cost on 32 cores |
 | [overload-feedback.md](overload-feedback.md) | The long cycle, and other work that lateness adds |
 | [edge-pipeline.md](edge-pipeline.md) | The ToR's packet path: pipelines, and fewer cache lines |
+| [host-port-cost.md](host-port-cost.md) | What the stream ports and the traffic hosts cost |
 | [tcp-runs.md](tcp-runs.md) | Large TCP segments as runs |
 | [sealing.md](sealing.md) | AES-GCM with a nonce that survives a snapshot |
 | [quiescence.md](quiescence.md) | Moving a ToR without losing the packets that wait for its hosts |
