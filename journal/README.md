@@ -122,6 +122,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [wake-up-cost.md](wake-up-cost.md) | Shared branch predictors, and the fixed cost of a batch, a datagram and a probe |
 | [kernel-time.md](kernel-time.md) | What sockets, wake-ups and overload cost on 32 cores |
 | [overload-feedback.md](overload-feedback.md) | The long cycle, and other work that lateness adds |
+| [edge-work.md](edge-work.md) | What each part of a ToR costs, and one write in each interval to a host that batches |
 | [edge-pipeline.md](edge-pipeline.md) | The ToR's packet path: pipelines, and fewer cache lines |
 | [host-port-cost.md](host-port-cost.md) | What the stream ports and the traffic hosts cost |
 | [tcp-runs.md](tcp-runs.md) | Large TCP segments as runs |
