@@ -58,9 +58,12 @@ def test_each_call_during_an_attachment_fails_or_delivers(make_fabric: MakeFabri
             fabric.run("netns", "delete", 0)
 
 
-@pytest.mark.parametrize("host, rp_filter", [("0", 0), ("server-0", 0), ("0", 2), ("server-0", 1)])
-def test_each_call_during_a_deletion_fails_or_delivers(start_fabric, host: str,
-                                                       rp_filter: int) -> None:
+@pytest.mark.parametrize("host, rp_filter, device", [
+    ("0", 0, b""), ("server-0", 0, b""), ("0", 2, b""), ("server-0", 1, b""),
+    pytest.param("0", 0, b"eth0", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="a socket with a device needs no route"))])
+def test_each_call_during_a_deletion_fails_or_delivers(start_fabric, host: str, rp_filter: int,
+                                                       device: bytes) -> None:
     # The sender is faster than its link.
     fabric = start_fabric(rails=2, host_link_rate="50kbit", settings={"hold_timeout": "2s"})
     [address] = add_namespaces(fabric, 5)
@@ -69,6 +72,7 @@ def test_each_call_during_a_deletion_fails_or_delivers(start_fabric, host: str,
     with (open_udp_socket(get_namespace(fabric, 0), source) as sender,
           open_udp_socket(get_namespace(fabric, 5)) as receiver):
         sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 100_000)
+        sender.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, device)
         with send_continuously(sender, address) as numbers:
             wait_until(lambda: len(numbers) > 100)
             fabric.run("netns", "delete", 0)

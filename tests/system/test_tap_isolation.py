@@ -248,6 +248,22 @@ def test_slow_destination_stops_no_other_flow_of_a_device_that_existed_before(
         assert_no_loss_is_counted(fabric)
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a lane is one FIFO for all classes")
+def test_control_packet_passes_the_backlog_of_its_lane(make_fabric) -> None:
+    fabric = make_fabric()
+    with contextlib.ExitStack() as stack:
+        namespace, _, slow_address = start_with_existing_device(stack, fabric)
+        stack.enter_context(open_udp_socket(get_namespace(fabric, 2)))
+        receiver = stack.enter_context(open_socket(get_namespace(fabric, 2)))
+        receiver.bind(("", 9))
+        send_numbers(stack.enter_context(open_socket(namespace)), slow_address, range(40_000))
+        sender = stack.enter_context(open_socket(namespace))
+        sender.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, 46 << 2)
+        sender.sendto(b"control", (slow_address, 9))
+        receiver.settimeout(3)
+        receiver.recv(2048)
+
+
 def test_routed_flood_costs_a_slowed_socket_of_a_device_that_existed_before_no_packet(
         make_fabric) -> None:
     fabric = make_fabric()
