@@ -60,7 +60,7 @@ It needs a file system with huge pages in its cache, or `CONFIG_READ_ONLY_THP_FO
 | With copies of all, in a buffer of 64 KB | -1.3% | -1.3% | -0.3% |
 | **With copies up to 32 KB** | -0.9% | -1.0% | |
 
-A saturated fabric with datagrams of 60 KB changed by +0.7% in the last row, which one pair of runs does not resolve. **Wrong guess:** that the wrappers cost the 1% that the profile shows for them. They are only the first code to run after the kernel has returned.
+A saturated fabric with datagrams of 60 KB changed by +0.7% in the last row, which one pair of runs does not resolve. Kernel TCP had a median of 8.6 Gbit/s against 8.7 in six runs each, which ranged from 7.9 to 10.0, and the small flows' p99 changed by -1.7 to +2.3% in nine pairs. **Wrong guess:** that the wrappers cost the 1% that the profile shows for them. They are only the first code to run after the kernel has returned.
 
 Paged buffers, by a `UDP_SEGMENT` message on each datagram above 4 KB, were tried again with the single copy: 0.0% on the main job, and -0.2% on storage.
 
@@ -112,7 +112,7 @@ Two versions cannot share a fabric, and separate runs differed by 15%. So both f
 | Their timer and the CPU clock, in each period. The timer is the core's earliest, so setting it reprograms the hardware | 2.5% |
 | A descriptor table that two threads share, which makes each system call count references | 1.5% |
 
-Runs of two packets were too short for the arena and too long for the pool. The arena now keeps them from 2 KB on, and a packet records whether it has a long buffer. Each change saved 2% at 500 to 700 Mbit/s. A run between two hosts of one rack is still copied to a `malloc` buffer.
+Runs of two packets were too short for the arena and too long for the pool. The arena now keeps them from 2 KB on, and a packet records whether it has a long buffer. The first saved 2.1% at 500 Mbit/s, and both 2.0% on two racks at 700; the second was not timed by itself. A run between two hosts of one rack is still copied to a `malloc` buffer.
 
 With the equivalent of 16 ms probes on `reference` (`bench/main_job.py probes --slowdown 8 --period-ms 16`, one run each), 0.4.0 took 38.3 µs a packet, was `cpu_limited`, and took 8,267 link ends down. The new code took 27.3 and none. Much of that is the long cycle of [overload-feedback.md](overload-feedback.md), which sent 0.98 datagrams a packet instead of 1.40.
 
