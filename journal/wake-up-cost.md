@@ -125,4 +125,5 @@ With short probes, a transit switch spends 37% of its time in `sendmmsg`, 13% in
 | A third loopback address for routine probes, past the socket group's program | Two fabrics at once: -3.3% when idle. Under load a probe travels with data. It needs one more socket, and a second deferrable descriptor where some links are remote |
 | A connected socket for each link, which keeps its route | Not built. The route costs about 0.6 µs, and a model with one sending socket for each link had cost 1 µs more for each datagram |
 | The sender's time instead of the kernel's timestamp | Not built. It could save 0.27 µs a datagram, under 1%, and needs a field in each header |
+| No `rseq` area, which the kernel may write at a wake-up | -0.6% with short probes, and +0.4% in real time |
 | No second poll after a blocking one | Not built. A loaded switch sleeps instead of blocking, and polls once |

@@ -15,6 +15,8 @@ def read_code_address(switch):
     if platform.machine() != "x86_64" or any("libc.so" in row[-1] for row in rows):
         pytest.skip("only a static switch on x86-64 moves its code")
     [address] = [row[0] for row in rows if row[-1] == program and "x" in row[1]]
+    # Otherwise no huge page can map it.
+    assert int(address.split("-")[0], 16) % (2 << 20) == 0
     return address
 
 
