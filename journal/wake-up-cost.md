@@ -99,8 +99,8 @@ Two versions cannot share a fabric, and separate runs differed by 15%. So both f
 
 | | 0.4.0; 0.5.0 | 0.4.0; with this file's changes, and the others of that day |
 |---|---|---|
-| Real time | 12.7; 14.8, and 13.7; 16.6 | 12.5; 13.0 |
-| Slowed down | 14.9; 17.0 | 15.1; 15.2 |
+| Real time | 12.7; 14.8, and 13.7; 16.6 | 13.9; 14.3, and 14.1; 14.6, and 13.6; 14.1 |
+| Slowed down | 14.9; 17.0 | 16.1; 16.3, and 16.7; 16.9 |
 
 **Wrong guess:** that idle cores buy extra wake-ups. 0.5.0 woke at most 10% more often, and sent as many datagrams. The real-time gap of 17 to 21% was:
 
@@ -111,6 +111,8 @@ Two versions cannot share a fabric, and separate runs differed by 15%. So both f
 | The heartbeat threads' runs, on a machine that is only slightly late | 3 to 8% |
 | Their timer and the CPU clock, in each period. The timer is the core's earliest, so setting it reprograms the hardware | 2.5% |
 | A descriptor table that two threads share, which makes each system call count references | 1.5% |
+
+**The aim, to be cheaper than 0.4.0, is missed here by 3 to 4%.** The heartbeat's timer and CPU clock remain, and so does a sixth more user time in the ToRs. The shared code address and the prefetches gain little where a switch has a core to itself.
 
 Runs of two packets were too short for the arena and too long for the pool. The arena now keeps them from 2 KB on, and a packet records whether it has a long buffer. The first saved 2.1% at 500 Mbit/s, and both 2.0% on two racks at 700; the second was not timed by itself. A run between two hosts of one rack is still copied to a `malloc` buffer.
 
