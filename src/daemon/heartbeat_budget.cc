@@ -17,11 +17,9 @@ constexpr int kSuspendedCpuTimeDivisor = 32;
 constexpr double kRealTimeFraction = 1.0 / 400;
 // A timely period pays for itself and for one late period.
 constexpr double kCreditPerTimelyPeriod = 2;
-// A run that waits for longer than the first, in periods, costs up to the second. So two such
-// runs exhaust the credit, and one pause of the process does not.
-constexpr double kFreeWakeDelayPeriods = 1.0 / 8;
-constexpr double kMaxWakeDelayCost = 20;
-constexpr double kCostPerWakeDelayPeriod = 32;
+// A thread waits this long, and half a period, for a CPU quota or share. On cores that are only
+// overloaded, it has waited up to 28 ms.
+constexpr Duration kMinStarvedWakeDelay = std::chrono::milliseconds(40);
 constexpr double kCostDecay = 7.0 / 8;
 
 }  // namespace
@@ -48,13 +46,11 @@ void HeartbeatBudget::RecordRun(const Usage& usage, Duration probe_period, Condi
       static_cast<double>(usage.timely_period_count - previous.timely_period_count);
   credit_ += earned_s / recent_cpu_time_s_ * recent_period_count_ +
              kCreditPerTimelyPeriod * timely_count - period_count;
-  const double delay_periods = ToSeconds(conditions.wake_delay) / ToSeconds(probe_period);
-  credit_ = std::min(credit_, kMaxCreditPeriods);
-  if (!conditions.is_real_time && !is_exhausted_) {
-    credit_ -= std::clamp(kCostPerWakeDelayPeriod * (delay_periods - kFreeWakeDelayPeriods), 0.0,
-                          kMaxWakeDelayCost);
-  }
-  credit_ = std::max(credit_, 0.0);
+  credit_ = std::clamp(credit_, 0.0, kMaxCreditPeriods);
+  // One long wait can be a pause of the process or the machine.
+  const bool is_starved = !conditions.is_real_time && !is_exhausted_ &&
+                          conditions.wake_delay > std::max(kMinStarvedWakeDelay, probe_period / 2);
+  if (std::exchange(was_starved_, is_starved) && is_starved) credit_ = 0;
   is_exhausted_ = is_exhausted_ ? credit_ < kMaxCreditPeriods : credit_ == 0;
   is_suspended_ =
       is_exhausted_ && !conditions.are_neighbors_timely && (is_suspended_ || credit_ == 0);

@@ -10,8 +10,8 @@ namespace suvi {
 // Credit comes from the CPU time that the heartbeats are charged to. An ordinary thread shares the
 // batches' quota and scheduler group, so the batches earn it: by the CPU time that they get, and by
 // being on time, which shows that none is missing. A real-time thread is charged to neither, so it
-// also earns a part of the elapsed time. A thread that waits for a core itself shows that little is
-// left to share, so its wait costs credit too.
+// also earns a part of the elapsed time. If an ordinary thread itself keeps waiting for CPU time,
+// none is left to share, and its credit ends at once.
 //
 // The budget is *exhausted* once the credit is spent, and until it is full again. The thread then
 // preempts no batch. That suffices for a switch that alone is late. If its neighbors are late too,
@@ -60,6 +60,8 @@ class HeartbeatBudget {
   double recent_cpu_time_s_ = 0;
   double recent_period_count_ = 0;
   Duration paid_cpu_time_{};
+  // In the last run.
+  bool was_starved_ = false;
   bool is_exhausted_ = false;
   bool is_suspended_ = false;
 };

@@ -101,12 +101,12 @@ TEST_F(HeartbeatBudgetTest, BatchesPayForTheRunsOfASuspension) {
 }
 
 TEST_F(HeartbeatBudgetTest, OrdinaryThreadThatWaitsForACoreIsSuspendedAfterTwoRuns) {
-  conditions_.wake_delay = kPeriod;
+  conditions_.wake_delay = 90ms;
   EXPECT_EQ(RunPeriods(10'000, 0us), 2 * 2);
 }
 
-TEST_F(HeartbeatBudgetTest, ShortWaitsForACoreCostNoCredit) {
-  conditions_.wake_delay = kPeriod / 10;
+TEST_F(HeartbeatBudgetTest, WaitsForAnOverloadedCoreCostNoCredit) {
+  conditions_.wake_delay = 30ms;
   EXPECT_EQ(RunPeriods(10'000, 2 * kRunCpuTime), 10'000);
 }
 
