@@ -20,6 +20,7 @@ So one build had a switch for each variant, and a script changed them every 1 to
 | The long cycle | Unsaturated and forced: 10.2 to 7.5 to 7.8 scaled µs. One pair of saturated steps: 2.17 to 1.36 times the bound |
 | A shorter port limit in that cycle | Goodput +7 to +20%, and 7.8 to 6.9 scaled µs. Zen 3: steps of 1.36 to 1.57 became 1.41 to 1.44 |
 | An idle port starts with a round trip's packets | The median flow 1.06 to 1.03 s, which is within the noise. A third of the ToRs had begun those steps as overloaded |
+| Host sockets for two cycles instead of two intervals | Steps of 1.21 to 1.39 instead of 1.23 to 1.52, in six pairs; on Zen 3, with one more interval read ahead, 1.38 instead of 1.42. Both are near the noise. A step's last flows went to single ToRs that had stalled: a write that blocks forfeits the link time of the whole backlog |
 | The long cycle from a mean delay of I / 4, not I / 3 | Not measured. I / 6 gave the same steps on Zen 3, at 19.5 µs instead of 20 |
 
 With the cycle, the limit and I / 6, an 8 s swing on Zen 3 took 16.7 to 18.0 µs a packet and resent 0.001%, with 98.8% on schedule. At 6.5 Mbit/s it had 83 to 96%, so **that rate does not hold**.
@@ -80,7 +81,6 @@ Goodput in the long cycle with the limit of 30, relative to nice 3, 1, 0 and the
 | Equal weights and slices of 0.3 ms | 1.04, with 0.12% resent |
 | No pinning | 1.01 |
 | Overdue links are ignored | 1.04. On Zen 3 a swing with that and three other changes resent up to 1.1%, and it would slow failover |
-| Host sockets of twice the size | Within the noise on both machines |
 
 So the weights and the suspicions' rules stay. Suspicions fall with the lateness: 11,465 in a step without the long cycle, and 863 with it.
 
@@ -104,6 +104,7 @@ A lead of 2 P in the long cycle removed the second kind there in two runs. It wa
 ## What stands in the way
 
 - **CPU time.** Always in the long cycle, a step on Zen 3 takes 17.3 to 18.2 µs a packet, which fills 97% of the cores at the line rate, and 1.28 times its bound. With the trigger it takes 1.41.
+- **Delay.** Where 0.4.0 just keeps up, its step is still shorter: 1.14 to 1.52 on 4 pods in six runs, with a median of 1.22, against 1.23 to 1.43 and 1.35 before the larger host sockets. The long cycle took 8 to 10 µs there, and 0.4.0 10 to 13.
 - **The first intervals.** An idle switch's budget lets it wake for each datagram, so the upper tiers take 61% of the cores in a step's first interval, against about 45% later. A wake-up by input gives no sample of lateness.
 - **The hosts of `suvi run`** still write in each interval. With I = 50 ms they took 1.4 µs a packet instead of 1.8, and the ToRs' kernel time was 2.3 instead of 2.8.
 - **A slow core.** Its pod finished a quarter later than the others, beside cores that were a tenth idle. Unpinned steps took 1.55 times the bound against 1.68, in four noisy runs each, and one took links down.

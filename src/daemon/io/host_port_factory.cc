@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include "core/runtime/switch_limits.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/holder/holder_requests.h"
 #include "daemon/io/stream_host_port.h"
@@ -11,6 +12,12 @@
 
 namespace suvi {
 namespace {
+
+// A packed ToR may write only once in two intervals; see LongCycleControl. If a late batch then
+// filled the socket, the host's link would lose the time of that backlog.
+Duration GetLongestCycle(const SwitchConfig& config) {
+  return (config.batch_interval() > kColdCacheGap ? 2 : 1) * config.batch_interval();
+}
 
 bool IsDeleted(const FileDescriptor& queue) {
   pollfd entry{.fd = queue.get()};
@@ -83,7 +90,7 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
   if (is_recovered && inherited_state.is_tap != record.has_value()) inherited_state = {};
   if (!record) {
     auto port = std::make_unique<StreamHostPort>(
-        socket_name, config.host_ports[storage.port].rate.GetBytesIn(config.batch_interval()),
+        socket_name, config.host_ports[storage.port].rate.GetBytesIn(GetLongestCycle(config)),
         config.settings.hold_timeout, storage, std::move(inherited_state), config.classes);
     port->SetRunPolicy(std::move(run_policy));
     port->SetDestinationFunction(MakeDestinationFunction(config.addresses));
