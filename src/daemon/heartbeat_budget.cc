@@ -17,8 +17,8 @@ constexpr int kSuspendedCpuTimeDivisor = 32;
 constexpr double kRealTimeFraction = 1.0 / 400;
 // A timely period pays for itself and for one late period.
 constexpr double kCreditPerTimelyPeriod = 2;
-// A thread waits this long, and half a period, for a CPU quota or share. On cores that are only
-// overloaded, it has waited up to 28 ms.
+// A thread waits this long, and a quarter of a period, for a CPU quota or share. On cores that are
+// only overloaded, it has waited up to 28 ms.
 constexpr Duration kMinStarvedWakeDelay = std::chrono::milliseconds(40);
 constexpr double kCostDecay = 7.0 / 8;
 
@@ -47,10 +47,13 @@ void HeartbeatBudget::RecordRun(const Usage& usage, Duration probe_period, Condi
   credit_ += earned_s / recent_cpu_time_s_ * recent_period_count_ +
              kCreditPerTimelyPeriod * timely_count - period_count;
   credit_ = std::clamp(credit_, 0.0, kMaxCreditPeriods);
-  // One long wait can be a pause of the process or the machine.
-  const bool is_starved = !conditions.is_real_time && !is_exhausted_ &&
-                          conditions.wake_delay > std::max(kMinStarvedWakeDelay, probe_period / 2);
-  if (std::exchange(was_starved_, is_starved) && is_starved) credit_ = 0;
+  // One long wait can be a pause of the process or the machine, after which the batches catch up.
+  if (batch_cpu_time > cpu_time) was_starved_ = false;
+  if (!conditions.is_real_time && !is_exhausted_ &&
+      conditions.wake_delay > std::max(kMinStarvedWakeDelay, probe_period / 4) &&
+      std::exchange(was_starved_, true)) {
+    credit_ = 0;
+  }
   is_exhausted_ = is_exhausted_ ? credit_ < kMaxCreditPeriods : credit_ == 0;
   is_suspended_ =
       is_exhausted_ && !conditions.are_neighbors_timely && (is_suspended_ || credit_ == 0);

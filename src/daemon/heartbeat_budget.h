@@ -60,7 +60,7 @@ class HeartbeatBudget {
   double recent_cpu_time_s_ = 0;
   double recent_period_count_ = 0;
   Duration paid_cpu_time_{};
-  // In the last run.
+  // Since the batches have last run.
   bool was_starved_ = false;
   bool is_exhausted_ = false;
   bool is_suspended_ = false;

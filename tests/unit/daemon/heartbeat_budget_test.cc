@@ -105,6 +105,11 @@ TEST_F(HeartbeatBudgetTest, OrdinaryThreadThatWaitsForACoreIsSuspendedAfterTwoRu
   EXPECT_EQ(RunPeriods(10'000, 0us), 2 * 2);
 }
 
+TEST_F(HeartbeatBudgetTest, LongWaitsBetweenWhichTheBatchesRunCostNoCredit) {
+  conditions_.wake_delay = 90ms;
+  EXPECT_EQ(RunPeriods(10'000, 2 * kRunCpuTime), 10'000);
+}
+
 TEST_F(HeartbeatBudgetTest, WaitsForAnOverloadedCoreCostNoCredit) {
   conditions_.wake_delay = 30ms;
   EXPECT_EQ(RunPeriods(10'000, 2 * kRunCpuTime), 10'000);
