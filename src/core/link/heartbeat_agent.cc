@@ -166,7 +166,7 @@ TimePoint HeartbeatAgent::FinishRun() {
   if (std::exchange(has_update_, false)) {
     state_.update_count.Add();
     // Further input waits for that run, so no flood can keep the agent busy.
-    if (now_ - previous_run_time_ < period_ / 2) deadline = std::min(deadline, now_ + period_ / 2);
+    if (now_ - previous_run_time_ < period_) deadline = std::min(deadline, now_ + period_ * 3 / 4);
   }
   // wake_time announces only the first event.
   if (state_.wake_time.Get() <= now_)
@@ -227,8 +227,6 @@ TimePoint HeartbeatAgent::ServeLink(PortIndex port, bool is_round_due) {
     if (!IsSwitchAlive()) return now_ + period_;
     SendHeartbeat(port, 1);
   }
-  const bool expects_answer = overdue_time <= now_ && now_ < overdue_time + 2 * period_;
-  if (expects_answer) return now_ + period_ / 2;
   return std::min(round_time_, std::max(overdue_time, peer.send_time + period_));
 }
 

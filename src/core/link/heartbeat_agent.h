@@ -88,8 +88,9 @@ class HeartbeatAgent {
   void RecordHeartbeat(PortIndex port, const Heartbeat& heartbeat, TimePoint arrival_time);
   // Sends what is due on the link, and returns when it needs the next run.
   TimePoint ServeLink(PortIndex port, bool is_round_due);
+  // Links whose demand begins within one period mostly share a run.
   [[nodiscard]] bool IsRequesting(PortIndex port) const {
-    return IsLate() && IsDue(state_.links[port].demand_time.Get());
+    return IsLate() && state_.links[port].demand_time.Get() <= now_ + period_ * 3 / 4;
   }
   // From then on, the link goes down within two periods unless a heartbeat arrives.
   [[nodiscard]] TimePoint GetOverdueTime(PortIndex port) const;
