@@ -124,13 +124,80 @@ Probes keep a full queue full, whatever has filled it: links flap, and each chan
 
 Any lower threshold can hold the round trip under the 10 P at which the fallback begins, and still leave data nothing. At 10 P no failover deadline applies.
 
+A later fix [spaces probes that alone exceed the underlay](bugs/probes-fill-underlay.md).
+
+## Heartbeats on demand
+Near the cores' capacity, heartbeats took 4 to 7% of the CPU time. [Later starts](saturated-swing.md#later-heartbeats) had failed, and nobody had counted the gaps. In a saturated step of `reference` on 4 cores:
+
+| Gaps between a switch's probes above | 2 P | 3 P | 4 P | 7 P |
+|---|---|---|---|---|
+| ToRs, `--slowdown 8 --mbit 14`, % | 2.0 | 0.5 | 0.3 | 0.02 |
+| ToRs, `--slowdown 3.5`, % | 7 to 13 | 4 to 8 | 2 to 5 | 0.2 to 1.5 |
+| Aggs, likewise | 1 to 2 | 0.1 | 0 | 0 |
+
+**The hold was the cost, and not the start.** One gap above 2 P started heartbeats on all links for 10 P, and the neighbors answered for 5 P more, so 2% of late periods kept most links busy. Now the batches publish each link's deadline. A late switch sends *requests* from about 2 P before it, and the neighbor answers each once. The hold only says whether an answer counts.
+
+| Heartbeat threads, µs a packet; single runs on a noisy machine | Before | Now |
+|---|---|---|
+| `probes --pods 4` at 20 ms | 3.4; 5.7 | 0.1 |
+| `step --slowdown 3.5` | 2.0 | 1.2 |
+| `swing --slowdown 3.5` | | 0.4 |
+| `step --pods 6 --mbit 25` at 25 ms, with a third of the gaps above 2 P | 2.6 to 2.7 | 2.8 to 4.3 at first; 1.3 with fewer wake-ups, in a faster run |
+
+So the cost vanishes near the capacity, and not far beyond it, where the links do need heartbeats. What remains is mostly wake-ups.
+
+A trace of both ends of each link that went down showed why later starts had failed:
+
+| Cause | Change |
+|---|---|
+| [A false hang](bugs/accepting-tor-counts-as-hung.md) | Fixed |
+| An agent on its timer read a request after up to 2 P | It reads in each period. Reading at each link's deadline helped only the end that was in danger |
+| A repeated echo makes a link 1 P older at once, and a late switch causes such echoes itself | Not while its own heartbeats run. The sender also records that it has repeated an echo, and then starts 1 P earlier; guessing that from the probe's age missed preempted batches |
+| The agent inferred the time of the last probes from `late_time`, and took a switch for paused | The batches publish that time |
+| A batch lost its core between publishing a later time and setting the timer | The thread sets it |
+
+Not built, by a count of datagrams and wake-ups:
+
+- **Only the waiting end asks,** and needs no timer. Two late ends then have no proof when one resumes.
+- **An on-time neighbor's probes carry the echo.** They wait in the late switch's own sockets, under the session's cipher, so its agent could not show that it hears them.
+- **A round in every 3 P.** The answer must still be read in time, so it saves datagrams and no wake-up.
+- **One `sendmmsg` for a round, or no read of `/proc`.** Neither shows in the threads' profile.
+
+### What a healthy switch pays
+| Change | Gain |
+|---|---|
+| A descriptor table of the thread's own. Starts and handovers already wait for the whole process's exit | 0 to 1.4% in four paired runs |
+| The timer and the CPU clock in every second period: the commit "Postpone the heartbeat timer only in every second period" | 0.0 to 0.3%, and reverted |
+
+## A quota, again
+`medium` as above, which needs 0.24 cores when idle. Cells are packets in 16 s of 2,048, or in 24 s of 3,072 for 0.024 cores, and a flow's longest gap in s.
+
+| Cores | 0.07 | 0.035 | 0.024 |
+|---|---|---|---|
+| 0.4.0 | 1,846; 2.2 | 1,270; 11.5 | 1,689 to 2,147; 16 to 17 |
+| The thread never runs | 1,922; 1.3 | 1,309; 11.2 | 1,749; 16.9 |
+| Suspended from the start, with a timer | gap 3.7 | | 3 |
+| The thread's wait ends the credit, and the batches wake a suspended thread | 1,775; 5.9 | 982; 14.3 | 986; 23.9 |
+| ... and it has the default time slice | 1,850 to 1,913; 4.3 to 5.8 | 1,314; 10.5 | 1,698 to 2,015; 18 to 22 |
+| **... but [only long waits count](bugs/slow-switch-suspends-heartbeats.md)** | Gaps of 4.1 to 7.6, at 0.06 cores | 1,189; 14.6 | 609; 23.9 |
+
+The gap at the start was not the floods, which were the guess: the map takes 8% of a profile of those seconds. It had three causes.
+
+- **The credit.** 32 periods of heartbeats are over 4 s of the quota. Each run of all threads is still 0.2 s of it at 0.07 cores.
+- **A runnable thread costs time without running.** This kernel lets each task of a throttled group start once in every 100 ms, for about 7 µs. For 112 threads that is 0.008 cores, so a suspended thread must sleep, and the batches now set its timer. The main threads pay the same, which is why no version delivers at 0.01 cores.
+- **A waiting thread's time slice of 100 µs shortens all slices.** The batches were cut into pieces and never slept: an agg slept 5 times in 16 s instead of 89.
+
+An absent answer no longer has to mean a late neighbor: a heartbeat says whether its sender is on time, and a suspension ends when half of them are. The first keepalive comes after 2 H/3 instead of H/2, which at 0.024 cores had cost a sixth of the packets. A session that is about to expire wakes the thread that must read it.
+
+The 504 racks above now carry 34,000 to 77,000 packets a second beside the busy loops, together with this release's other changes. `busy-all` took 3 and 0 link ends down with `SCHED_FIFO`, and 4,078 without.
+
 ## What is left
 There are two budgets, for CPU time and for the underlay, and probes obey only the second. A real-time thread's part of the elapsed time does not shrink with the number of switches on its core, so 400 of them can take all of it, as in 0.5.0. Further:
 
-1. **The gap at the start of a CPU shortage** was not traced. The guess: while heartbeats run, `LinkMonitor` excuses no stall, so their end takes all links down at once with high grades, and floods and detour searches then use the little CPU time. Count map changes and profile those seconds. If so, let a suspension restart each link's silence.
-2. **The runs after H/2** help one starved switch and hurt a starved machine. A switch cannot tell the two apart, but the launcher's process can see all switches' CPU time. Or make such a run cheap: one copy on each link, and no read of `/proc`.
-3. **The simulator charges heartbeats no CPU time,** so none of this shows in virtual time. Move `HeartbeatBudget` beside `EmulatedHeartbeat`, and charge `VirtualCores` for each run.
-4. **Probes that alone exceed the underlay** still stop delivery without a fallback. Spacing them frees the capacity, as the row with 64 shows, but `LinkMonitor` takes the spacing for age. A probe would have to announce its successor's time, which is also what a longer period for load reports needs. The vector's and the map's budgets in `AddProbeBudget` still follow the emulated rate.
-5. **Empty batches are control work too.** In the fabric of 504 racks, the ToRs' batches and heartbeats take two thirds of the CPU time, and goodput halves with it. A ToR that is on time answers a late agg with a heartbeat in every second period, although its probes could carry that echo. `auto` counts ports, and not the cost of a process.
-6. **A stream starts at its full rate,** and regains it in a few seconds, so the underlay's queue has a short peak each time. Beyond the sending machine, a switch whose remote links are all silent sees no sign.
-7. **Not changed, and not traced:** goodput and stragglers at four times the cores' capacity, the recovery after busy loops, a policer without a queue, and links that go down on an underlay that data saturates. With 4 reference pods on 3 cores at four times the load, goodput was 272 MB/s against 260 in 0.5.0, and no link went down in either.
+1. **The start of a CPU shortage** still costs each thread two or three runs. That stalls all switches beyond the dead interval, where 0.4.0 can stay under it. A cgroup's throttling count would be known before the first run.
+2. **At a tenth of the idle CPU time, 0.4.0 still delivers three times as much.** The start's runs push the gaps to where keepalives begin, which then take a fifth of the time, and half of it at 0.01 cores.
+3. **The simulator has no `HeartbeatBudget`,** so no suspension shows in virtual time.
+4. **An on-time switch never asks.** If its neighbor's batch is preempted for over a period after a repeated echo, the link can still go down: 1 of 64 `overload` seeds at one commit, and none of 48 at the last.
+5. **Far beyond the capacity** a thread still wakes about once in a period. An on-time switch's batches could answer in its place, if the agent's state had two writers.
+6. **A stream starts at its full rate,** and [its missed copies fill a shallow queue](bugs/heartbeats-fill-shallow-queue.md). Beyond the sending machine, a switch whose remote links are all silent sees no sign.
+7. **Not changed, and not traced:** a policer without a queue, a queue of tens of seconds, and the links that go down on an underlay that data saturates: 5 to 7 ends in `bench/saturated_underlay.py`.

@@ -76,7 +76,7 @@ Linux 6.1 was not run. The code needs no later interface, and the run with neith
 | Reading the CPU clock | 2.7% | Tried without, in the commit "Sample no CPU time in a healthy switch": a spinning switch was then left after 11 P |
 | Reference counts of a shared descriptor table | 2% | Not tried: a table of the thread's own, whose sockets would outlast the switch's lock at an exit |
 
-Under overload most heartbeats are not needed: 90% of the recorded stalls were under 4.6 P. A later start saves half of them, but [takes healthy links down](saturated-swing.md#later-heartbeats).
+Under overload most heartbeats are not needed: 90% of the recorded stalls were under 4.6 P. A later start saves half of them, but [takes healthy links down](saturated-swing.md#later-heartbeats). They now run [on demand](control-budget.md#heartbeats-on-demand).
 
 ## Late without missing a probe
 Of 48 simulated fabrics that got three times their cores' capacity at once, 7 took one to three healthy links down. A trace of each such link's probes showed that neither end had missed one, so no heartbeat ran:

@@ -116,4 +116,4 @@ A policer that drops without delay gives no signal, and is treated as a lossy li
 
 Probes that alone exceed the network, where `max_probe_period` permits no fallback, still stop delivery (`SaturatedUnderlayCarriesDataBesideTheProbes`). One attempt sent them every third period once the queue kept growing at the
 lowest limit. The queue then drained from 125 to 0 periods, but the limit ended, the probes returned, and the cycle repeated every 0.6 s with 10 packets a second. The probes' own rate needs a controller, which the
-fallback already is; the next attempt should let it act by default, in steps.
+fallback already is; the next attempt should let it act by default, in steps. [A later fix](bugs/probes-fill-underlay.md) keeps the spacing until the limit ends.
