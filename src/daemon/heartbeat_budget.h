@@ -49,6 +49,10 @@ class HeartbeatBudget {
   // While they are suspended: the batches' CPU time that pays for the last run, and so permits the
   // next one. Those send only streams.
   [[nodiscard]] Duration paid_cpu_time() const { return paid_cpu_time_; }
+  // Static, because the batches' thread decides this from its copy of paid_cpu_time().
+  [[nodiscard]] static bool CanAffordRun(Duration batch_cpu_time, Duration paid_cpu_time) {
+    return batch_cpu_time >= paid_cpu_time;
+  }
   // Call it after each wake-up of the heartbeats' thread.
   void RecordRun(const Usage& usage, Duration probe_period, Conditions conditions);
 

@@ -133,8 +133,10 @@ void HeartbeatThread::FinishBatch(TimePoint deadline) {
 void HeartbeatThread::ScheduleThread(TimePoint now) {
   const Duration cpu_time = hang_detector_.SampleCpuTime();
   TimePoint time = std::max(heartbeat_.GetWakeTime(), now);
-  if (const Duration paid_cpu_time = paid_cpu_time_.Get(); paid_cpu_time != Duration::zero())
-    time = cpu_time >= paid_cpu_time || IsSessionExpiring() ? now : GetKeepaliveTime();
+  if (const Duration paid_cpu_time = paid_cpu_time_.Get(); paid_cpu_time != Duration::zero()) {
+    const bool is_affordable = HeartbeatBudget::CanAffordRun(cpu_time, paid_cpu_time);
+    time = is_affordable || IsSessionExpiring() ? now : GetKeepaliveTime();
+  }
   wake_time_.Set(time);
   SetTimer(wake_timer_, time);
 }

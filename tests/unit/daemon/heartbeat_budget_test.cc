@@ -94,10 +94,20 @@ TEST_F(HeartbeatBudgetTest, RunsThatAreLateMakeHeartbeatsLookNoCheaper) {
 }
 
 TEST_F(HeartbeatBudgetTest, BatchesPayForTheRunsOfASuspension) {
+  const auto can_afford_run = [&] {
+    return HeartbeatBudget::CanAffordRun(usage_.batch_cpu_time, budget_.paid_cpu_time());
+  };
   RunPeriods(HeartbeatBudget::kMaxCreditPeriods + 100, 0us);
-  ASSERT_TRUE(budget_.is_suspended());
-  EXPECT_GE(budget_.paid_cpu_time(), usage_.batch_cpu_time + 8 * kRunCpuTime);
-  EXPECT_LE(budget_.paid_cpu_time(), usage_.batch_cpu_time + 100 * kRunCpuTime);
+  for (int run_index = 0; run_index < 3; ++run_index) {
+    SCOPED_TRACE(run_index);
+    ASSERT_TRUE(budget_.is_suspended());
+    EXPECT_FALSE(can_afford_run());
+    RunPeriods(31, kRunCpuTime);
+    EXPECT_FALSE(can_afford_run());
+    RunPeriods(1, kRunCpuTime);
+    EXPECT_TRUE(can_afford_run());
+    RecordRun();
+  }
 }
 
 TEST_F(HeartbeatBudgetTest, OrdinaryThreadThatWaitsForACoreIsSuspendedAfterTwoRuns) {
