@@ -5,6 +5,7 @@
 - **Cause:** Probes waited only while the queue seemed over 10 P. But a drain that fails takes a standing queue for the path, so the probes' own queue vanished from that measurement.
 - **Fix:** A link whose round trip has stayed 5 P above its session's shortest for 128 periods probes every 2.5 P, until its rate limit ends. The fallback, if permitted, comes first. Acknowledgments then wait for those probes.
 - **Test:** `UnderlayLimitsTest.SaturatedUnderlayCarriesDataBesideTheProbes`. It was an expected failure for one rack, and now takes the mean of six, since one rack's count varies from 36 to 276.
+- **Open:** A single rack can still starve. In five of six seeds some rack missed the target, and in one, two racks received 5 and 6 packets in a second. `KnownIssueTest.SaturatedUnderlayCarriesEachRacksShareBesideTheProbes` requires the target of each rack.
 
 | Option | Packets a second for a rack; the target is 83 |
 |---|---|

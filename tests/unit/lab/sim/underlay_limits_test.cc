@@ -1,6 +1,8 @@
 // Fabrics on a network that limits each machine's datagrams and each pair's rate.
 #include <gtest/gtest-spi.h>
 
+#include <numeric>
+
 #include "base/errors.h"
 #include "lab/sim/test_fabric.h"
 #include "lab/sim/traffic_driver.h"
@@ -220,31 +222,70 @@ TEST(UnderlayLimitsTest, ProbesLetAFullQueueDrainOnceTheUnderlayHasRoom) {
 
 // A pod's probes need 4,000 datagrams a second, and get 3,000. At half their rate, the rest would
 // carry 333 full packets, of which half are for each rack.
-TEST(UnderlayLimitsTest, SaturatedUnderlayCarriesDataBesideTheProbes) {
-  TestFabric fabric(BuildDistributedClos({"underlay_mtu=576", "max_probe_period=1ms"}));
-  FlowTable flows;
-  for (HostIndex host = 0; host < 12; host += 2) {
-    flows.AddFlow(MakeFlow(host, (host + 5) % 12, 0.4 * kLinkBps, 3s));
-  }
-  TrafficDriver hosts(fabric, flows, 1);
-  fabric.RunFor(50ms);
-  fabric.model().underlay_limits = ParseUnderlayLimits("10Gbit,3000,10Gbit");
-  fabric.RunFor(1s);
-  // One rack's share of so few packets varies by half, so this is the mean of the six.
-  const auto count_packets = [&] {
-    uint64_t count = 0;
-    for (const SimulatedSwitch& process : fabric.switches())
-      count += process.shared_state().counters().delivered.Get();
-    return count;
-  };
-  const uint64_t initial_count = count_packets();
-  fabric.RunFor(1s);
-  EXPECT_GE((count_packets() - initial_count) / 6, 333 / 2 / 2);
+class SaturatedFabric {
+ public:
+  static constexpr uint64_t kMinRackPacketCount = 333 / 2 / 2;
 
+  explicit SaturatedFabric(uint64_t seed)
+      : fabric_(BuildDistributedClos({"underlay_mtu=576", "max_probe_period=1ms"}), {}, seed) {
+    fabric_.RunFor(50ms);
+    fabric_.model().underlay_limits = ParseUnderlayLimits("10Gbit,3000,10Gbit");
+    fabric_.RunFor(1s);
+  }
+
+  TestFabric& fabric() { return fabric_; }
+
+  // Returns the packets that each rack receives in the next second.
+  std::vector<uint64_t> CountRackDeliveries() {
+    const std::vector<uint64_t> initial_counts = GetDeliveredCounts();
+    fabric_.RunFor(1s);
+    std::vector<uint64_t> counts = GetDeliveredCounts();
+    std::ranges::transform(counts, initial_counts, counts.begin(), std::minus());
+    return counts;
+  }
+
+ private:
+  static FlowTable MakeFlows() {
+    FlowTable flows;
+    for (HostIndex host = 0; host < 12; host += 2) {
+      flows.AddFlow(MakeFlow(host, (host + 5) % 12, 0.4 * kLinkBps, 3s));
+    }
+    return flows;
+  }
+
+  std::vector<uint64_t> GetDeliveredCounts() {
+    std::vector<uint64_t> counts;
+    for (const char* name : {"tor-0-0", "tor-0-1", "tor-1-0", "tor-1-1", "tor-2-0", "tor-2-1"})
+      counts.push_back(fabric_.GetCounters(name).delivered.Get());
+    return counts;
+  }
+
+  TestFabric fabric_;
+  FlowTable flows_ = MakeFlows();
+  TrafficDriver hosts_{fabric_, flows_, 1};
+};
+
+TEST(UnderlayLimitsTest, SaturatedUnderlayCarriesDataBesideTheProbes) {
+  SaturatedFabric saturated(1);
+  const std::vector<uint64_t> counts = saturated.CountRackDeliveries();
+  const uint64_t mean_count = std::reduce(counts.begin(), counts.end()) / counts.size();
+  EXPECT_GE(mean_count, SaturatedFabric::kMinRackPacketCount);
+
+  TestFabric& fabric = saturated.fabric();
   fabric.model().underlay_limits.reset();
   fabric.RunFor(500ms);
   EXPECT_GT(MeasurePodGoodput(fabric, 100ms), 0.75 * kLinkBps)
       << "the limit must end with its cause";
+}
+
+TEST(KnownIssueTest, SaturatedUnderlayCarriesEachRacksShareBesideTheProbes) {
+  uint64_t min_rack_count = UINT64_MAX;
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    const std::vector<uint64_t> counts = SaturatedFabric(seed).CountRackDeliveries();
+    min_rack_count = std::min(min_rack_count, std::ranges::min(counts));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_rack_count, SaturatedFabric::kMinRackPacketCount),
+                          "min_rack_count");
 }
 
 }  // namespace
