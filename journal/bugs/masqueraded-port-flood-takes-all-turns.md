@@ -14,4 +14,4 @@
 - **Fix:** beyond 1,024 flows, further ones from behind NAT share the flow of their addresses and protocol, and keep doing so until that has none of their frames. So the flood soon has one turn, and is the largest flow when the queue overflows. A table counts each key's frames in the shared flow, so that its later frames follow them, also from another queue of the device.
 - **Wrong guess:** that no table is needed if every new flow with those addresses joins the shared one. The host's own datagrams would then wait behind the flood again.
 - **Test:** `TranslatedFlowsTest`.
-- **Cost:** flows from behind NAT to the flood's destination wait and lose with it, as in 0.5.0. A flood from other addresses, or to thousands of addresses, still has a turn for each flow.
+- **Cost:** flows from behind NAT with the flood's destination and class wait and lose with it, as in 0.5.0; [at first those of all classes did](masqueraded-flood-delays-other-class.md). A flood from other addresses, or to thousands of addresses, still has a turn for each flow.

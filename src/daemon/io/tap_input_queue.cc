@@ -188,7 +188,13 @@ TapInputQueue::Flow* TapInputQueue::FindFrameFlow(std::optional<IpPacket> packet
   const FlowKey key = packet ? GetFlowKey(*packet) : FlowKey();
   open_datagrams_.AddOtherFrame(queue_index);
   if (!held_fragments_.empty()) AppendFragments(held_fragments_.ReleaseBefore(key));
-  const bool can_merge = queue_index == kUnpausedQueue && limits_.host.Contains(key.source);
+  bool can_merge = queue_index == kUnpausedQueue && limits_.host.Contains(key.source);
+  if (can_merge) {
+    // A shared Flow is one FIFO, so it takes no flow of another class.
+    const auto shared = flows_.find(RemovePorts(key));
+    can_merge = shared == flows_.end() || shared->second->entries.empty() ||
+                shared->second->traffic_class == traffic_class;
+  }
   return &GetFlow(GetScheduledKey(key, can_merge), traffic_class);
 }
 

@@ -928,6 +928,19 @@ TEST_F(TranslatedFlowsTest, FloodOfManyPortsLeavesASocketHalfOfTheLink) {
   EXPECT_NEAR(socket_count, 50, 2);
 }
 
+TEST_F(TranslatedFlowsTest, FlowOfAnotherClassPassesAFloodOfManyPorts) {
+  const auto push_datagram = [&](uint16_t port, uint8_t type_of_service) {
+    queue_.Push(
+        {}, BuildFrame({.port = port, .type_of_service = type_of_service, .protocol = IPPROTO_UDP}),
+        {});
+  };
+  for (uint16_t port = 2; port < 5000; ++port) push_datagram(port, 8 << 2);
+  push_datagram(1, 46 << 2);
+  int position = 0;
+  while (PopDatagram().value().first != 1) ++position;
+  EXPECT_LE(position, 1);
+}
+
 TEST_F(TranslatedFlowsTest, FlowsStayInOrderWhileTheyAreMergedAndSeparated) {
   std::mt19937 random(1);
   std::map<uint16_t, uint16_t> pushed_counts;
