@@ -20,7 +20,7 @@ Only the last was built.
 Nothing happens below half of the backlog at which the ToR stops reading. Above it, every 50 ms, a lane whose backlog would last over 200 ms gets 37 to 75% of the rate at which that backlog drains. It gets its full rate back once the backlog lasts less.
 So a fast flow is never slowed, the destination never idles, and a flow that shares the lane waits for the send buffers at about half of the destination's rate, which is less than it waited behind those and the ring before.
 
-A lane is not stopped but slowed, to at least 32 KiB/s, so that the rest of a fragmented datagram comes within the 5 s for which the port holds its beginning. Routed packets have a FIFO of their own, which is never slowed, so a forwarded flood cannot fill a socket's.
+A lane is not stopped but slowed, to at least 32 KiB/s, so that the rest of a fragmented datagram comes within the 5 s for which the port holds its beginning. Routed IPv4 packets have a FIFO of their own, which is never slowed, so a forwarded flood cannot fill a socket's. For IPv6 that [reordered flows](bugs/routed-ipv6-changes-lane.md).
 Before Linux 7.2 the `htb` is the queue of the credits' bucket, and the plug that wakes that is the queue of an unused class.
 
 ## Results

@@ -45,15 +45,21 @@ void SetClass(RouteSocket& socket, const tcmsg& address, size_t index, uint32_t 
                                                                          kBurstTicks, kQuantum})));
 }
 
-// Returns the class of an IP packet, and otherwise zero, which selects the `htb`'s direct queue.
-FileDescriptor LoadClassifier(const tcmsg& address) {
+}  // namespace
+
+FileDescriptor LoadLaneClassifier(const tcmsg& address) {
   using bpf::Compute, bpf::Compute32, bpf::LoadPacketField, bpf::LoadVariable, bpf::SkipIf;
-  const bpf::Program select_routed_lane = bpf::Join(
+  const bpf::Program select_by_ingress = bpf::Join(
       {LoadPacketField(BPF_REG_2, offsetof(__sk_buff, ingress_ifindex)),
        LoadPacketField(BPF_REG_3, offsetof(__sk_buff, pkt_type)),
        SkipIf(
            BPF_REG_2, BPF_JEQ, 0,
            {SkipIf(BPF_REG_3, BPF_JNE, PACKET_HOST, {Compute(BPF_MOV, BPF_REG_0, kRoutedLane)})})});
+  // Linux can clear ingress_ifindex when it fragments a routed IPv6 packet again, so only IPv4 may
+  // select a lane by it.
+  const bpf::Program select_routed_lane =
+      bpf::Join({LoadPacketField(BPF_REG_2, offsetof(__sk_buff, protocol)),
+                 SkipIf(BPF_REG_2, BPF_JNE, htons(ETH_P_IP), {select_by_ingress})});
   return bpf::LoadProgram(
       BPF_PROG_TYPE_SCHED_CLS,
       {bpf::SkipUnlessIpPacket(
@@ -66,8 +72,6 @@ FileDescriptor LoadClassifier(const tcmsg& address) {
             Compute32(BPF_ADD, BPF_REG_0, GetClassId(address, 0)), bpf::Exit()}),
        Compute(BPF_MOV, BPF_REG_0, 0)});
 }
-
-}  // namespace
 
 size_t GetLaneIndex(const FlowKey& key) {
   return (HashAddress(key.destination) + key.protocol) * kSteeringHashFactor >> kLaneShift;
@@ -105,7 +109,7 @@ bool AddLanes(RouteSocket& socket, const tcmsg& address, uint32_t fifo_length) {
                            .tcm_parent = address.tcm_handle,
                            .tcm_info = htons(ETH_P_ALL)})
           .AddAttribute(TCA_KIND, "bpf")
-          .AddAttribute(TCA_OPTIONS, Attribute(TCA_BPF_FD, LoadClassifier(address).get())));
+          .AddAttribute(TCA_OPTIONS, Attribute(TCA_BPF_FD, LoadLaneClassifier(address).get())));
   return true;
 }
 

@@ -2,9 +2,9 @@
 //
 // Such a device has one ring, so not reading it stops all flows. Its qdisc is therefore an `htb`
 // with a FIFO for each lane, the packets with one hash of their destination and protocol, and
-// TapPacer slows single lanes. A flow never changes its lane, so it stays in order. Routed packets
-// other than TCP block no sender, and have a FIFO that is never slowed. Frames that are not IP, and
-// neighbor discovery, pass all others.
+// TapPacer slows single lanes. A flow never changes its lane, so it stays in order. Routed IPv4
+// packets other than TCP block no sender, and have a FIFO that is never slowed. Frames that are not
+// IP, and neighbor discovery, pass all others.
 #pragma once
 
 #include <array>
@@ -30,6 +30,9 @@ struct LaneLoad {
 template <typename Value>
 using PerLane = std::array<Value, kLaneCount>;
 
+// The program returns the class of an IP packet in the `htb` at `address`, and otherwise zero,
+// which selects the direct queue. Throws std::system_error.
+FileDescriptor LoadLaneClassifier(const tcmsg& address);
 // Repeats the classifier's arithmetic.
 size_t GetLaneIndex(const FlowKey& key);
 

@@ -2,6 +2,7 @@
 #include "daemon/io/tap_steering.h"
 
 #include <bpf/bpf.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -10,6 +11,7 @@
 
 #include "base/random.h"
 #include "daemon/io/taken_frame_log.h"
+#include "daemon/io/tap_lanes.h"
 #include "ipv6_frames.h"
 #include "offload_test_support.h"
 
@@ -54,6 +56,10 @@ class TapSteeringTest : public testing::Test {
     if (has_socket) StoreInteger<uint16_t>(&frame[kEthernetHeaderSize - 2], kIpv4EtherType);
     // Any destination but the loopback device's makes it PACKET_OTHERHOST.
     frame[0] = origin == Origin::kBridged ? 2 : 0;
+    return RunProgram(frame, origin);
+  }
+
+  size_t RunProgram(const Frame& frame, Origin origin) {
     const __sk_buff context{.ingress_ifindex = origin == Origin::kLocal ? 0U : 1U};
     bpf_test_run_opts options{.sz = sizeof options,
                               .data_in = frame.data(),
@@ -213,6 +219,30 @@ TEST_F(TapSteeringTest, FlowKeepsItsQueueWhenItsPacketsLoseTheirSocket) {
     EXPECT_GE(queue_index, kFirstHashedQueue);
     EXPECT_EQ(SelectQueue(frame, /*has_socket=*/false, origin), queue_index);
   }
+}
+
+// Linux can clear ingress_ifindex when it fragments a routed IPv6 packet again.
+TEST_F(TapSteeringTest, RoutedIpv6FlowKeepsItsLaneWithoutItsIngressDevice) {
+  program_ = LoadLaneClassifier({});
+  const Frame frame = Ipv6Frame().Build();
+  const size_t class_id = RunProgram(frame, Origin::kRouted);
+  EXPECT_EQ(class_id, 1 + GetLaneIndex(GetFlowKey(ParseIpFrame(frame).value())));
+  for (const uint16_t field : {1, 1448}) {
+    const Frame fragment = Ipv6Frame{.headers = {{IPPROTO_FRAGMENT, field}}}.Build();
+    EXPECT_EQ(RunProgram(fragment, Origin::kLocal), class_id);
+  }
+}
+
+using TapSteeringKnownIssueTest = TapSteeringTest;
+
+TEST_F(TapSteeringKnownIssueTest, RoutedIpv6FlowKeepsItsQueueWithoutItsIngressDevice) {
+  LoadProgram({}, Ipv6Frame().source.high + 1);
+  const Frame fragment = Ipv6Frame{.headers = {{IPPROTO_FRAGMENT, 1}}}.Build();
+  const size_t queue_index =
+      SelectQueue(Ipv6Frame().Build(), /*has_socket=*/false, Origin::kRouted);
+  ASSERT_EQ(SelectQueue(fragment, /*has_socket=*/false, Origin::kRouted), queue_index);
+  const size_t fragment_queue_index = SelectQueue(fragment, /*has_socket=*/false, Origin::kLocal);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fragment_queue_index, queue_index), "fragment_queue_index");
 }
 
 TEST_F(TapSteeringTest, BridgedPacketsWithoutASocketArePausedOnlyFromTheHostsAddresses) {
