@@ -7,7 +7,7 @@ Every bug that was known in 0.5.0, or that independent testers, all models, have
 - **Impossible** gives the argument. It is *checked* if a model other than its author has read and accepted it.
 - **Open** and **partly fixed** say what was tried, and name the expected failure if there is one.
 
-Of 224 rows, 116 are fixed, 32 partly fixed, 58 open, 8 impossible and 10 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
+Of 234 rows, 122 are fixed, 34 partly fixed, 59 open, 8 impossible and 11 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
 
 | Label | Bug | Outcome | Evidence |
 |---|---|---|---|
@@ -16,7 +16,10 @@ Of 224 rows, 116 are fixed, 32 partly fixed, 58 open, 8 impossible and 10 no bug
 | PORTS-5 | On a device that existed before, a new MAC address waits behind the backlog | Fixed | `test_backlog_of_a_device_that_existed_before_restores_no_former_address`. Not rerun before Linux 6.6, or for an IPv6 host's silent change ([entry](bugs/existing-tap-device-delays-announcement.md)) |
 | TEST1-2 | Frames that an announcement has passed restore a guest's former MAC address | Fixed | `test_backlog_of_a_device_that_existed_before_restores_no_former_address`, also on a created device ([entry](bugs/lanes-restore-former-address.md)) |
 | TEST1-3 | A flow of another class in the same slot reorders a TAP host's fragmented flow | Fixed | `FlowInTheSameSlotChangesNoClassWithinADatagram` ([entry](bugs/slot-collision-passes-fragments.md)) |
-| PORTS-7 | On such a device, a socket loses packets beside a forwarded flood | Partly fixed | `FloodOfManyFlowsLeavesASocketsFrameOfAUsersDevicePausable`, `test_routed_flood_costs_a_slowed_socket_of_a_device_that_existed_before_no_packet`. Open if a bridged or tunneled flood fills the 262,144 frames of a slowed lane |
+| TEST3-1 | The lanes reorder a routed IPv6 flow with fragments | Fixed | `RoutedIpv6FlowKeepsItsLaneWithoutItsIngressDevice` ([entry](bugs/routed-ipv6-changes-lane.md)) |
+| TEST3-3 | A created TAP device reorders that flow too | Open | One change of the steering program failed behind NAT. `RoutedIpv6FlowKeepsItsQueueWithoutItsIngressDevice` ([entry](bugs/routed-ipv6-changes-queue.md)) |
+| TEST3-4 | `netns delete` loses a sender's last datagram, uncounted | Open | Not traced ([entry](bugs/deletion-loses-last-datagram.md)) |
+| PORTS-7 | On such a device, a socket loses packets beside a forwarded flood | Partly fixed | `FloodOfManyFlowsLeavesASocketsFrameOfAUsersDevicePausable`, `test_routed_flood_costs_a_slowed_socket_of_a_device_that_existed_before_no_packet`. Open if a bridged, tunneled or routed IPv6 flood fills the 262,144 frames of a slowed lane |
 | K10 | A host pauses within a datagram while it sends other fragments | Open | The timeout is now 500 ms. [A pause looks like a lone fragment](fragments-across-classes.md#limits), but no checked proof excludes every design |
 | FRAGMENTS-1 | A lone fragment makes a stream port spread later datagrams | Partly fixed | `DatagramsAreStillAwaitedAfterOneLoneFragment`, `PausedDatagramStaysTogetherAmidLoneFragments`. Open, by reading, if that connection also writes other frames within the paused datagram ([entry](bugs/lone-fragment-ends-protection.md)) |
 | Lead | A TAP port spreads a datagram that its host wrote in one piece | Partly fixed | `DatagramOfAHostThatOtherQueuesBlockLeavesWhole`, `OutageOfThePortDoesNotExpireADatagram`. Open if the host is blocked for over 5 s: `DatagramOfAHostThatIsBlockedForOverFiveSecondsLeavesWhole` ([entry](bugs/outage-expires-datagram.md)) |
@@ -164,11 +167,14 @@ Of 224 rows, 116 are fixed, 32 partly fixed, 58 open, 8 impossible and 10 no bug
 | SCALE-1 | `restart` takes 20 to 90 s on `large` | Fixed, not rerun | `CheckOfAllRacksCostsAFewSearches`. At 1,024 racks it takes 0.7 s of CPU time against 2.0 in 0.5.0, and 26 to 28 s in all (one run) ([entry](bugs/path-check-searches-for-each-rack.md)) |
 | Lead | `apply` cannot replace a machine while another runs no batch | Open | That machine is outside the operating range. Not attempted |
 | K61 | Each machine's `run` reads all flows | Open | Not attempted |
-| LIMITS-3 | Under a CPU quota, heartbeats stop delivery | Partly fixed | `HeartbeatBudgetTest`. Delivery still pauses for 10 to 16 s, and a starved switch loses its links: `SwitchWithSuspendedHeartbeatsKeepsItsLinksUp`; [the options](control-budget.md) |
+| LIMITS-3 | Under a CPU quota, heartbeats stop delivery | Partly fixed | `HeartbeatBudgetTest`. Delivery still pauses for 4 to 8 s, and is a third of 0.4.0's at a tenth of the idle CPU time. A starved switch loses its links: `SwitchWithSuspendedHeartbeatsKeepsItsLinksUp`; [the options](control-budget.md) |
 | Review | Suspended heartbeats take links down beside busy loops, and inherit a ToR's low weight | Partly fixed | `RealTimeThreadOutlastsTheCreditOfItsBatches`, `test_low_weight_of_a_packed_tor_spares_its_heartbeats`. Without `SCHED_FIFO`, more links go down than in 0.5.0 ([entry](bugs/suspended-heartbeats-take-links-down.md)) |
+| TEST1-1 | A switch that alone is slow suspends its heartbeats, and its links flap | Fixed | `NeighborWhoseProbesMakeRequestsNeedlessIsTimely` ([entry](bugs/slow-switch-suspends-heartbeats.md)) |
+| Review | A ToR that accepts clients on a busy core counts as hung | Fixed | `ThreadThatWaitsForARunnableChildDoesNotHang` ([entry](bugs/accepting-tor-counts-as-hung.md)) |
+| Review | Blocked stream ports stall a late ToR | Fixed | `FirstBlockedWriteNeedsNoQuery` ([entry](bugs/blocked-ports-walk-all-sockets.md)) |
 | LIMITS-5 | Hundreds of ToRs on a core starve their aggregation switches | Fixed | `SwitchWithHundredsOfLinksOutweighsDozensOfItsTors`, `test_packets_wait_for_stopped_transit_switches` |
 | MACHINES-6, MACHINES-7 | Heartbeats or probes keep a slow underlay full | Fixed | `HeartbeatsToADeadMachineLeaveTheUnderlayToTheSurvivors`, `ProbesLetAFullQueueDrainOnceTheUnderlayHasRoom` |
-| K42 | Probes alone exceed the underlay | Open | [Six variants were tried](control-budget.md#the-underlay); the one that delivers breaks failover. `SaturatedUnderlayCarriesDataBesideTheProbes` |
+| K42 | Probes alone exceed the underlay | Partly fixed | In simulation, for the mean of the racks: `SaturatedUnderlayCarriesDataBesideTheProbes`. Open for single racks: `SaturatedUnderlayCarriesEachRacksShareBesideTheProbes`. Links still flap, and real processes delivered nothing at 60 and 150 kbit/s ([entry](bugs/probes-fill-underlay.md)) |
 | J41, J34, K52 | A saturated, policed or deeply queued underlay takes links down, or causes resends and gaps | Open | Not attempted. The first has `UnderlayThatCarriesAnEighthOfTheLoadKeepsItsLinksUp` |
 | Campaign | A slow switch's heartbeats fill a shallow queue | Open | One reordering of the sends changed nothing ([entry](bugs/heartbeats-fill-shallow-queue.md)) |
 | PORTS-3 | A client that reconnects often stops its ToR | Fixed | `BatchWaitsForOneAcceptingProcessAtMost` |
@@ -176,7 +182,8 @@ Of 224 rows, 116 are fixed, 32 partly fixed, 58 open, 8 impossible and 10 no bug
 | CHECK-EXPIRY-5, CHECK-EXPIRY-8 | A new flow waits 12 H behind a full port | Partly fixed | For a silent rack: `NewFlowDoesNotWaitForASilentRack`. Open for a connected host that does not read: [a rule must delay this flow or drop a lone one's packets](space-behind-a-paused-port.md#problem), unless it stores 12 H of the link's rate (checked). `NewFlowDoesNotWaitForAStalledHost` |
 | CHECK-EXPIRY-6, CHECK-EXPIRY-7, CHECK-EXPIRY-9 | A running flow waits 12 H beside two silent hosts or after a restart, and so does `netns delete` | Fixed | `SparseFlowGoesOnBesideSeveralStalledHosts`, `OtherFlowGoesOnAfterARestartWithAFullPort`, `test_namespace_with_packets_for_a_stalled_destination_is_deleted` |
 | CHECK-EXPIRY | A source ToR that restarts every 4 H never gives a paused rack up | Open | Not attempted |
-| K36 | A reconnecting client is never given up | Partly fixed | `HostThatKeepsClosingWithUnreadFramesStopsNoOtherFlow`. Open in about a fifth of real runs on busy cores ([entry](bugs/looping-client-is-never-given-up.md)), and by reading if each connection's first packet is a run |
+| K36 | A reconnecting client is never given up | Partly fixed | `test_client_that_keeps_connecting_and_never_reads_stops_no_other_flow`, `test_arp_frame_precedes_the_packets_that_wait_for_a_new_client`. Open, by reading, if it reads only ARP frames and each connection's first packet is a run ([entry](bugs/looping-client-is-never-given-up.md)) |
+| TEST3-2 | A flood from behind NAT to many ports stops other containers' new flows | Partly fixed | For other classes: `FlowOfAnotherClassPassesAFloodOfManyPorts`. Open in its own, as in 0.5.0 ([entry](bugs/masqueraded-flood-delays-other-class.md)) |
 | K37 | A backlog at the memory limit stops all hosts | Fixed | `test_backlog_at_the_memory_limit_stops_no_other_host` |
 | K38 | A slow destination stops its stream connection | Impossible | [The ToR must store without a bound, drop, or stop reading](physical-limits.md#limits) (checked) |
 | K40, CORE-7 | A full hold buffer stops flows to healthy racks | Partly fixed | Up to 3.2 Gbit/s: `HoldBufferTakesAGigabitLinkForHoldTimeout`. Open at the ToR's limit for a recovery: `SmallPacketsOfAWholeRackForADeadRackPauseNoPort` ([entry](bugs/hold-buffer-cap-stops-fast-host.md)) |
@@ -226,6 +233,9 @@ Of 224 rows, 116 are fixed, 32 partly fixed, 58 open, 8 impossible and 10 no bug
 | K76, K81, J40 | Failover is late on paths with a delay of several P | Open | Impossible only [from 10 P on](physical-limits.md#limits) (checked). `FailoverIsTimelyOnLinksWithADelayOfNinePeriods` |
 | K77, J38, J39, J42 | Failover is late while the map lags | Open | Not attempted. `LongerDetourIsLeftInTimeWithoutAPacketAtItsDeadEnd` |
 | K88, K89, SCALE-3 | The main job is slower than in 0.4.0, and misses targets | Open | Not attempted |
+| TEST2-1 | The long cycle never ends where switches of one tier are linked | Fixed | `RequestsWithinATierDoNotSustainEachOther` |
+| TEST2-2 | A ToR with fast hosts and slow uplinks takes the long cycle | Fixed | `TorWithAFastHostHasNoLongCycle` |
+| TEST3-5 | An interrupted `netns delete` leaves `rp_filter` on the single devices; a ToR maps tens of GB | Not a bug | Each other device filters as before. The manual states both |
 | J18 | A client can displace each scrape of the exporter | Open | Not attempted |
 | K64, K65, K67, K68, K69 | One shared key or none; custody files and the exporter without authentication; static linking | Not a bug | They are the documented scope of security |
 | K70 | A datagram's header showed bits of the link secret, and a flag is not authenticated | Partly fixed | By reading, the header has had a hash of the secret since 0.5.0. The flag was not examined |

@@ -14,4 +14,5 @@
 | The fix, with acknowledgments in datagrams of their own | About 85 |
 | **The fix**, over 12 seeds | 87 to 148 |
 
+- **Not confirmed on real processes:** An independent tester, a model, got no delivery behind a `tbf` of 60 or 150 kbit/s, with or without the fix, and did not check that the spacing began.
 - **Cost:** In that state a link is still down for moments, 8 to 51 times a second at P = 1 ms, and routing news waits up to 2.5 P on each such link.
