@@ -12,6 +12,8 @@ constexpr int kMaxWakeDelaysPerInterval = 4;
 constexpr int kWakeDelayHistory = 4;
 constexpr int kMaxWakeDelayFactor = 3;
 constexpr int kWindowIntervals = 16;
+// In long cycles.
+constexpr int kRateHistory = 16;
 // A failed try costs about three intervals of overload.
 constexpr int kMaxPunctualWindowCount = 16;
 // The long cycle saves about a quarter of the CPU time.
@@ -44,6 +46,7 @@ void LongCycleControl::BeginBatch(TimePoint now, const BatchScheduler& batches,
   }
   const bool is_late = mean_wake_delay_ > max_delay;
   if (is_late) punctual_window_count_ = 0;
+  UpdateDraining(now, interval, is_late);
   const double interval_count = ToSeconds(now - window_start_time_) / ToSeconds(interval);
   if (is_short_of_cpu_ ? interval_count < kWindowIntervals : !is_late) return;
   if (std::exchange(is_short_of_cpu_, true)) {
@@ -54,6 +57,16 @@ void LongCycleControl::BeginBatch(TimePoint now, const BatchScheduler& batches,
   }
   window_start_time_ = now;
   window_byte_count_ = 0;
+}
+
+void LongCycleControl::UpdateDraining(TimePoint now, Duration interval, bool is_late) {
+  const Duration elapsed = now - cycle_start_time_;
+  // A long cycle's batch can follow a late one by less than two intervals.
+  if (4 * elapsed < 7 * interval) return;
+  const double rate = static_cast<double>(std::exchange(cycle_byte_count_, 0)) / ToSeconds(elapsed);
+  is_draining_ = !is_late && rate < kReturnLoadFraction * mean_rate_;
+  mean_rate_ += (rate - mean_rate_) / kRateHistory;
+  cycle_start_time_ = now;
 }
 
 void LongCycleControl::EndWindow(double load, bool is_late) {

@@ -73,7 +73,17 @@ TEST_F(LongCycleControlTest, ReturnsSoonAfterTheLoadHasFallenByAQuarter) {
   RunBatches(40, {}, 0.7);
   EXPECT_TRUE(control.is_long());
   RunBatches(32, {}, 0.6);
+  EXPECT_FALSE(control.is_long() || control.has_request());
+}
+
+TEST_F(LongCycleControlTest, LastPacketsOfAStepTakeTheShortCycle) {
+  RunBatches(2, kInterval, 0.9);
+  RunBatches(64, {}, 0.9);
+  RunBatches(4, {}, 0.3);
   EXPECT_FALSE(control.is_long());
+  // The next step needs no new lateness.
+  RunBatches(4, {}, 0.9);
+  EXPECT_TRUE(control.is_long());
 }
 
 TEST_F(LongCycleControlTest, ShortageWithoutTrafficEndsWithItsLateness) {
