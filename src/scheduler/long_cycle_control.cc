@@ -28,7 +28,7 @@ constexpr size_t kMinRequestCount = 2;
 LongCycleControl::LongCycleControl(const SwitchConfig& config) : is_tor_(config.tier == 0) {
   size_t port_count = 0;
   for (size_t port = 0; port < config.ports.size(); ++port) {
-    if (config.ports[port].is_uplink != is_tor_) continue;
+    if (!(is_tor_ ? config.ports[port].is_uplink : config.ports[port].is_downlink)) continue;
     ++port_count;
     followed_ports_.Assign(port, !config.IsRemote(port));
   }

@@ -22,7 +22,8 @@ namespace suvi {
 // The scheduler's weights give nearly all lateness to one tier, and tiers with different cycles
 // miss each other's phases. So a switch also follows the requests in its neighbors' probes: a ToR
 // those of most uplinks, and any other switch those of a quarter of its downlinks. A ToR requests
-// only for its own shortage, so no request sustains itself. Links to other machines do not count.
+// only for its own shortage, so no request sustains itself. Links within a tier or to other
+// machines do not count.
 class LongCycleControl {
  public:
   explicit LongCycleControl(const SwitchConfig& config);

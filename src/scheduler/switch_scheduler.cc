@@ -23,11 +23,11 @@ BatchCycle BuildCycle(const SwitchConfig& config) {
 }
 
 std::optional<BatchCycle> BuildLongCycle(const SwitchConfig& config) {
-  // Two intervals of a faster link do not fit one datagram, and their bursts overflow the sockets
+  // Two intervals of a faster port do not fit one datagram, and their bursts overflow the sockets
   // of a stock kernel.
   constexpr double kMaxIntervalSize = 32 << 10;
-  for (const PortConfig& port : config.ports) {
-    if (port.rate.GetBytesIn(config.batch_interval()) > kMaxIntervalSize) return std::nullopt;
+  for (const Rate rate : ListPortRates(config)) {
+    if (rate.GetBytesIn(config.batch_interval()) > kMaxIntervalSize) return std::nullopt;
   }
   return BuildPhases(config).GetLongCycle(config.tier, config.id);
 }
@@ -49,9 +49,9 @@ SwitchScheduler::SwitchScheduler(const SwitchConfig& config)
 void SwitchScheduler::UpdateRates(const SwitchConfig& config) {
   batches_.SetPortRates(ListPortRates(config));
   long_cycle_ = BuildLongCycle(config);
-  if (long_cycle_ || !long_cycle_control_.is_long()) return;
+  if (long_cycle_) return;
+  if (long_cycle_control_.is_long()) batches_.SetCycle(short_cycle_);
   long_cycle_control_ = LongCycleControl(config);
-  batches_.SetCycle(short_cycle_);
 }
 
 void SwitchScheduler::BeginBatch(TimePoint now, Duration batch_interval,

@@ -36,8 +36,9 @@ struct PortConfig {
   Rate rate;
   Duration delay{};
   std::string neighbor_name;
-  // The neighbor is in a higher tier.
+  // The neighbor is in a higher tier, or in a lower one.
   bool is_uplink = false;
+  bool is_downlink = false;
   // That of the link's end which is no ToR, or 0 if both are.
   int send_group = 0;
 };

@@ -70,8 +70,9 @@ inline void from_json(const Json& node, IpAddress& address) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IpPrefix, address, length)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)
-SUVI_DEFINE_JSON_WITH_OPTIONAL(PortConfig, (send_group), neighbor, neighbor_label, neighbor_port,
-                               neighbor_endpoint, rate, delay, neighbor_name, is_uplink)
+SUVI_DEFINE_JSON_WITH_OPTIONAL(PortConfig, (send_group, is_downlink), neighbor, neighbor_label,
+                               neighbor_port, neighbor_endpoint, rate, delay, neighbor_name,
+                               is_uplink)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Placement, generation, address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SwitchMove, label, placement)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPortConfig, rate, is_tap)

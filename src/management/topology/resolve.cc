@@ -130,7 +130,10 @@ void AssignTiers(const Topology& topology, std::vector<SwitchConfig>& configs) {
   for (SwitchConfig& config : configs) {
     config.tier = tiers[config.id];
     config.top_tier = top_tier;
-    for (PortConfig& port : config.ports) port.is_uplink = tiers[port.neighbor] > config.tier;
+    for (PortConfig& port : config.ports) {
+      port.is_uplink = tiers[port.neighbor] > config.tier;
+      port.is_downlink = tiers[port.neighbor] < config.tier;
+    }
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "scheduler/switch_scheduler.h"
+
 namespace suvi {
 namespace {
 
@@ -14,6 +16,7 @@ SwitchConfig BuildConfig(int tier, size_t downlink_count) {
   config.tier = tier;
   config.ports.resize(kUplinkCount + downlink_count);
   for (size_t port = 0; port < kUplinkCount; ++port) config.ports[port].is_uplink = true;
+  for (PortConfig& port : std::span(config.ports).last(downlink_count)) port.is_downlink = true;
   return config;
 }
 
@@ -108,6 +111,27 @@ TEST_F(LongCycleControlTest, OtherSwitchPassesOnTheRequestsOfAQuarterOfItsDownli
   EXPECT_FALSE(control.is_long());
   RunBatches(1, {}, 0.9, MakePorts(kUplinkCount, kUplinkCount + 4));
   EXPECT_TRUE(control.is_long() && control.has_request());
+}
+
+TEST_F(LongCycleControlTest, RequestsWithinATierDoNotSustainEachOther) {
+  SwitchConfig config = BuildConfig(1, 4);
+  config.ports.resize(config.ports.size() + 2);
+  control = LongCycleControl(config);
+  RunBatches(1, {}, 0.9, MakePorts(config.ports.size() - 2, config.ports.size()));
+  EXPECT_FALSE(control.is_long() || control.has_request());
+}
+
+TEST(SwitchSchedulerTest, TorWithAFastHostHasNoLongCycle) {
+  for (const double host_rate : {5e6, 200e6}) {
+    SwitchConfig config = BuildConfig(0, 0);
+    config.top_tier = 2;
+    config.settings.batch_interval = kInterval;
+    for (PortConfig& port : config.ports) port.rate = Rate::FromBitsPerSecond(5e6);
+    config.host_ports = {{Rate::FromBitsPerSecond(host_rate)}};
+    SwitchScheduler scheduler(config);
+    scheduler.BeginBatch(TimePoint(kInterval), kInterval, {}, MakePorts(0, kUplinkCount));
+    EXPECT_EQ(scheduler.long_cycle_control().is_long(), host_rate == 5e6);
+  }
 }
 
 TEST_F(LongCycleControlTest, FollowsNeitherOneNeighborNorOtherMachines) {
