@@ -25,10 +25,11 @@ void ExhaustHeapBelow(uintptr_t address) {
 
 }  // namespace
 
-size_t ChooseHugePageHeapSize(bool is_tor, size_t rack_count, size_t memory_size) {
+size_t ChooseHugePageHeapSize(bool is_tor, size_t rack_count, size_t transit_count,
+                              size_t memory_size) {
   constexpr size_t kTorSize = 3 * kHugePageSize;
   constexpr size_t kTransitSize = 2 * kHugePageSize;
-  if (rack_count * (kTorSize + kTransitSize) > memory_size / 3) return 0;
+  if (rack_count * kTorSize + transit_count * kTransitSize > memory_size / 3) return 0;
   return is_tor ? kTorSize : kTransitSize;
 }
 

@@ -10,8 +10,10 @@ namespace suvi {
 inline constexpr int kMadviseCollapse = 25;
 
 // Returns the heap size for a switch's tables and the lowest slots of its pools. It is zero
-// if those of a fabric of `rack_count` racks could take over a third of `memory_size` bytes.
-size_t ChooseHugePageHeapSize(bool is_tor, size_t rack_count, size_t memory_size);
+// if those of `rack_count` ToRs and `transit_count` other switches could take over a third of
+// `memory_size` bytes.
+size_t ChooseHugePageHeapSize(bool is_tor, size_t rack_count, size_t transit_count,
+                              size_t memory_size);
 
 // Puts the next `size` bytes that malloc returns on transparent huge pages. They become resident at
 // once, because a later fault could wait for compaction. Does nothing unless malloc is glibc's.

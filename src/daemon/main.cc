@@ -55,8 +55,11 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   if (is_check) return static_cast<void>(std::fputs(kCheckResponse, stdout));
   config.graph = LoadConfiguredGraph();
   GetProcessMemoryBudget() = MemoryBudget(config.addresses.rack_count());
+  const size_t rack_count = config.addresses.rack_count();
+  const size_t transit_count =
+      config.graph ? config.graph->node_count() - config.graph->rack_count() : rack_count;
   const size_t heap_size =
-      ChooseHugePageHeapSize(config.is_tor(), config.addresses.rack_count(), GetMemoryLimit());
+      ChooseHugePageHeapSize(config.is_tor(), rack_count, transit_count, GetMemoryLimit());
   ReserveHugePageHeap(heap_size);
   // A process that was started through /proc/PID/fd would be named after the descriptor.
   prctl(PR_SET_NAME, kSwitchProgramName);

@@ -9,10 +9,16 @@ constexpr size_t kGibibyte = 1 << 30;
 
 TEST(HugePageHeapTest, LargeFabricOnSmallMachineGetsNoHugePages) {
   for (const bool is_tor : {false, true}) {
-    EXPECT_EQ(ChooseHugePageHeapSize(is_tor, 512, 8 * kGibibyte), 0);
-    EXPECT_GT(ChooseHugePageHeapSize(is_tor, 512, 16 * kGibibyte), 0);
-    EXPECT_GT(ChooseHugePageHeapSize(is_tor, 16, kGibibyte), 0);
+    EXPECT_EQ(ChooseHugePageHeapSize(is_tor, 512, 320, 8 * kGibibyte), 0);
+    EXPECT_GT(ChooseHugePageHeapSize(is_tor, 512, 320, 16 * kGibibyte), 0);
+    EXPECT_GT(ChooseHugePageHeapSize(is_tor, 16, 24, kGibibyte), 0);
   }
+}
+
+TEST(HugePageHeapTest, TransitSwitchesCountAgainstTheMemoryLimit) {
+  constexpr size_t kMemorySize = 160 << 20;
+  EXPECT_GT(ChooseHugePageHeapSize(/*is_tor=*/false, 4, 4, kMemorySize), 0);
+  EXPECT_EQ(ChooseHugePageHeapSize(/*is_tor=*/false, 4, 24, kMemorySize), 0);
 }
 
 [[noreturn]] void ExitWithOffsetOfFirstAllocation() {
