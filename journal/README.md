@@ -7,6 +7,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 |---|---|
 | [bug-outcomes.md](bug-outcomes.md) | The outcome of each known bug: fixed, open, impossible, or no bug |
 | [baseline.md](baseline.md) | The first working version, commit 2484a3b, which later ones are measured against |
+| [main-job-speed.md](main-job-speed.md) | The main job against 0.4.0 and 0.5.0, and what stands in the way |
 | [three-versions.md](three-versions.md) | That version, 0.4.0 and 0.5.0 on the main job, run alternately |
 | [release-0.1.0-figures.md](release-0.1.0-figures.md) | What was measured on release 0.1.0: one machine, 96 and 832 machines, the tools |
 | [earlier-figures.md](earlier-figures.md) | What was measured on releases 0.2.0 to 0.4.0 |

@@ -7,7 +7,7 @@ Every bug that was known in 0.5.0, or that independent testers, all models, have
 - **Impossible** gives the argument. It is *checked* if a model other than its author has read and accepted it.
 - **Open** and **partly fixed** say what was tried, and name the expected failure if there is one.
 
-Of 234 rows, 122 are fixed, 34 partly fixed, 59 open, 8 impossible and 11 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
+Of 236 rows, 123 are fixed, 34 partly fixed, 60 open, 8 impossible and 11 no bug. Losses come first, then wrong answers, stalls, balance and failover, and the rest.
 
 | Label | Bug | Outcome | Evidence |
 |---|---|---|---|
@@ -233,8 +233,10 @@ Of 234 rows, 122 are fixed, 34 partly fixed, 59 open, 8 impossible and 11 no bug
 | K76, K81, J40 | Failover is late on paths with a delay of several P | Open | Impossible only [from 10 P on](physical-limits.md#limits) (checked). `FailoverIsTimelyOnLinksWithADelayOfNinePeriods` |
 | K77, J38, J39, J42 | Failover is late while the map lags | Open | Not attempted. `LongerDetourIsLeftInTimeWithoutAPacketAtItsDeadEnd` |
 | K88, K89, SCALE-3 | The main job is slower than in 0.4.0, and misses targets | Open | Not attempted |
-| TEST2-1 | The long cycle never ends where switches of one tier are linked | Fixed | `RequestsWithinATierDoNotSustainEachOther` |
+| TEST2-1 | The long cycle never ends where switches of one tier are linked | Fixed | `RequestsWithinATierDoNotSustainEachOther` ([journal](bugs/long-cycle-outlasts-shortage.md)) |
 | TEST2-2 | A ToR with fast hosts and slow uplinks takes the long cycle | Fixed | `TorWithAFastHostHasNoLongCycle` |
+| TEST4-1 | The heaps exceed a memory limit | Fixed | `TransitSwitchesCountAgainstTheMemoryLimit` ([journal](bugs/heaps-exceed-memory-limit.md)) |
+| TEST4-2 | A second flood from behind NAT, in another class, delays the host's own sockets | Open | Not attempted. The merged flow's key has no class; 0.5.0 has it too |
 | TEST3-5 | An interrupted `netns delete` leaves `rp_filter` on the single devices; a ToR maps tens of GB | Not a bug | Each other device filters as before. The manual states both |
 | J18 | A client can displace each scrape of the exporter | Open | Not attempted |
 | K64, K65, K67, K68, K69 | One shared key or none; custody files and the exporter without authentication; static linking | Not a bug | They are the documented scope of security |
